@@ -33,17 +33,12 @@ pub(crate) enum VfsError {
     /// A use of SQLite that could give a wrong result.
     #[error("{0}")]
     Refused(String),
-    /// Like `Refused`, for a statement that ends a transaction, and that `query_only` would not stop.
-    #[error("{0}")]
-    RefusedCommit(&'static str),
     /// Like `Refused`, for a sync that may be a rollback's. It must be reported as an I/O error: after
     /// any other, SQLite keeps the failed rollback's journal and page cache.
     #[error("{0}")]
     RefusedSync(String),
     /// An earlier statement's commit failed with the result code `code`, after its rows were returned.
-    #[error(
-        "this statement did not run, because the commit of an earlier one with RETURNING failed: {reason}"
-    )]
+    #[error("this statement did not run, because the commit of an earlier one failed: {reason}")]
     EarlierCommit { code: std::ffi::c_int, reason: String },
     #[error(
         "this statement did not run, because an earlier sqlite3_serialize returned an incomplete image: {0}"

@@ -13,6 +13,8 @@ use crate::error::{VfsError, VfsResult};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Marks the parameters that a handle's URI has from the handle's own, so that appended ones are not repeats.
 const INHERITED_PREFIX: &str = "handle_";
+pub(crate) const ATTACH_REMEDY: &str = "open this database as main and attach the local files, \
+    or attach a read-only snapshot of it with lsn=TOKEN";
 
 /// What names the compute of a connection.
 pub(crate) enum Location {
@@ -32,11 +34,10 @@ pub(crate) struct ConnectionOptions {
     /// Bounds each wait for the cluster.
     pub timeout: Duration,
     pub is_read_only: bool,
+    /// Gives autocommit writes the timing of a local file, where a result can precede its commit.
+    /// It is off because a driver that ignores the error of a reset would lose the last write in
+    /// silence. Turn it on for an ORM that needs it (journal/design/sqlite-commit-timing.md).
     pub allows_autocommit_returning: bool,
-    /// Lets `ATTACH` open the database. It is off because a pragma can then fix the snapshot with no
-    /// call to the VFS. Turn it on only if the connection never runs an unqualified
-    /// `PRAGMA locking_mode=EXCLUSIVE` (journal/design/sqlite-vfs.md).
-    pub allows_attach: bool,
     /// Lets a connection that cannot write the database write local files with `porthold_export`.
     pub allows_export: bool,
 }
@@ -44,14 +45,8 @@ pub(crate) struct ConnectionOptions {
 impl ConnectionOptions {
     /// Returns the URI parameters that give a connection to a handle these options, each after a `&`.
     pub fn format_parameters(&self) -> String {
-        let Self {
-            position,
-            timeout,
-            is_read_only,
-            allows_autocommit_returning,
-            allows_attach,
-            allows_export,
-        } = *self;
+        let Self { position, timeout, is_read_only, allows_autocommit_returning, allows_export } =
+            *self;
         let mut text = format!("&{INHERITED_PREFIX}timeout_ms={}", timeout.as_millis());
         if let Position::At(lsn) = position {
             text += &format!("&{INHERITED_PREFIX}lsn={lsn}");
@@ -60,7 +55,6 @@ impl ConnectionOptions {
             (matches!(position, Position::Latest), "consistency=latest"),
             (is_read_only, "role=replica"),
             (allows_autocommit_returning, "autocommit_returning=1"),
-            (allows_attach, "allow_attach=1"),
             (allows_export, "allow_export=1"),
         ];
         for (_, parameter) in flags.into_iter().filter(|&(is_set, _)| is_set) {
@@ -92,7 +86,6 @@ impl UriOptions {
             timeout: DEFAULT_TIMEOUT,
             is_read_only: false,
             allows_autocommit_returning: false,
-            allows_attach: false,
             allows_export: false,
         };
         let has_handle = parameters.iter().any(|(key, _)| key == "handle");
@@ -133,7 +126,11 @@ impl UriOptions {
                 "autocommit_returning" => {
                     connection.allows_autocommit_returning = parameter.parse_flag()?;
                 }
-                "allow_attach" => connection.allows_attach = parameter.parse_flag()?,
+                "allow_attach" => {
+                    return refuse(&format!(
+                        "the URI parameter {key}={value} is not supported; remove it, and {ATTACH_REMEDY}"
+                    ));
+                }
                 "allow_export" => connection.allows_export = parameter.parse_flag()?,
                 // SQLite would skip the lock calls that begin and end a snapshot.
                 "nolock" | "immutable" if parameter.parse_flag()? => {

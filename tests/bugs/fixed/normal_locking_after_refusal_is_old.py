@@ -1,6 +1,6 @@
-"""An attached database must not serve old rows if exclusive locking is switched off after a refusal.
+"""A database must not serve old rows if exclusive locking is switched off after a refusal.
 
-Exclusive locking begins in a transaction, so SQLite keeps its lock. With --control, it never begins.
+Exclusive locking is requested in a transaction, where SQLite would keep its lock. With --control, it is not.
 """
 
 import contextlib
@@ -13,26 +13,18 @@ def main():
     with start_services() as nodes:
         writer = connect_database(nodes.file)
         writer.execute("CREATE TABLE accounts AS SELECT 100 AS balance")
-        reader = sqlite3.connect("file::memory:", uri=True, isolation_level=None)
-        parameters = f"cluster={nodes.file}&allow_attach=1&consistency=latest"
-        reader.execute("ATTACH ? AS bank", [f"file:bank?vfs=porthold&{parameters}"])
-        reader.executescript(f"""
-            BEGIN;
-            SELECT * FROM accounts;
-            PRAGMA locking_mode={"NORMAL" if IS_CONTROL else "EXCLUSIVE"};
-            COMMIT""")
+        reader = connect_database(nodes.file, "consistency=latest")
+        reader.executescript("ATTACH ':memory:' AS local; BEGIN; SELECT * FROM accounts")
+        for name in ["local.locking_mode", "locking_mode"]:
+            with contextlib.suppress(sqlite3.OperationalError):
+                reader.execute(f"PRAGMA {name}={'NORMAL' if IS_CONTROL else 'EXCLUSIVE'}").fetchall()
+        reader.execute("COMMIT")
         writer.execute("UPDATE accounts SET balance = 500")
-        with contextlib.suppress(sqlite3.OperationalError):
-            reader.execute("SELECT balance FROM accounts").fetchall()
+        rows = reader.execute("SELECT balance FROM accounts").fetchall()
         reader.execute("PRAGMA locking_mode=NORMAL").fetchall()
-        try:
-            (balance,) = reader.execute("SELECT balance FROM accounts").fetchone()
-        except sqlite3.OperationalError:
-            balance = None
-        # The failed read has released the lock.
-        assert reader.execute("SELECT balance FROM accounts").fetchall() == [(500,)]
-    print(f"expected: the acknowledged balance of 500, or an error; actual: {balance=}")
-    return int(balance not in (500, None))
+        rows += reader.execute("SELECT balance FROM accounts").fetchall()
+    print(f"expected: the acknowledged balance of 500 twice; actual: {rows=}")
+    return int(rows != [(500,), (500,)])
 
 
 run_main(main)

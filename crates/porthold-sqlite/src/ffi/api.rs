@@ -67,7 +67,6 @@ declare_api! {
     29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
     30 column_name / sqlite3_column_name (*mut sqlite3_stmt, c_int) -> *const c_char;
     36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
-    39 column_value / sqlite3_column_value (*mut sqlite3_stmt, c_int) -> *mut sqlite3_value;
     40 commit_hook / sqlite3_commit_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     48 data_count / sqlite3_data_count (*mut sqlite3_stmt) -> c_int;
     53 errmsg / sqlite3_errmsg (*mut sqlite3) -> *const c_char;
@@ -76,7 +75,6 @@ declare_api! {
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
     64 interrupt / sqlite3_interrupt (*mut sqlite3);
     65 last_insert_rowid / sqlite3_last_insert_rowid (*mut sqlite3) -> i64;
-    67 libversion_number / sqlite3_libversion_number () -> c_int;
     77 reset / sqlite3_reset (*mut sqlite3_stmt) -> c_int;
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);
     83 result_int64 / sqlite3_result_int64 (*mut sqlite3_context, i64);

@@ -4,11 +4,11 @@ use std::ffi::{CStr, c_int};
 use std::ptr::{null, null_mut};
 
 use rusqlite::ffi::{
-    SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_FCNTL_FILE_POINTER, SQLITE_OK, sqlite3, sqlite3_file,
-    sqlite3_stmt,
+    SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_FCNTL_FILE_POINTER, SQLITE_OK, SQLITE_OPEN_READWRITE,
+    sqlite3, sqlite3_file, sqlite3_stmt,
 };
 
-use super::api::{borrow_text, get_api};
+use super::api::{borrow_text, get_api, get_authorizer_setter};
 
 /// An open connection that the current thread is using. SQLite's mutexes are recursive, so these
 /// calls are allowed inside a callback.
@@ -146,6 +146,23 @@ impl OwnedConnection {
         let code = unsafe { (get_api().open_v2)(path.as_ptr(), &mut handle, flags, null()) };
         let connection = Self(RawConnection(handle));
         if code == SQLITE_OK { Ok(connection) } else { Err(connection.0.get_error()) }
+    }
+
+    /// Opens an in-memory database for a probe, without the authorizer or the transaction that an
+    /// automatic extension of the host may have left.
+    pub fn open_scratch() -> rusqlite::Result<Self> {
+        Self::open(c":memory:", SQLITE_OPEN_READWRITE)?.clear_host_state()
+    }
+
+    pub fn clear_host_state(self) -> rusqlite::Result<Self> {
+        if let Some(set_authorizer) = get_authorizer_setter() {
+            // SAFETY: the connection is open.
+            unsafe { set_authorizer(self.0.as_ptr(), null(), null_mut()) };
+        }
+        if !self.0.is_autocommit() {
+            self.0.query_rows(c"ROLLBACK", |_| {})?;
+        }
+        Ok(self)
     }
 }
 

@@ -9,7 +9,7 @@ use super::api::{allocate_message, borrow_text, get_table};
 use super::connection::RawConnection;
 use super::fork::{check_process, is_forked};
 use super::open_file::OpenFile;
-use super::refusals::{LATER_CURSOR_REASON, find_pragma_refusal};
+use super::refusals::find_pragma_refusal;
 use super::report::{format_message, get_last_error, report_error};
 use super::vfs::VFS_NAME;
 use crate::error::{VfsError, VfsResult};
@@ -240,21 +240,10 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     let lock = |file: &mut OpenFile| match level {
         SQLITE_LOCK_SHARED => file.acquire_shared_lock(),
         SQLITE_LOCK_RESERVED => file.acquire_reserved_lock(),
-        SQLITE_LOCK_EXCLUSIVE => file.acquire_exclusive_lock(),
         _ => Ok(()),
     };
-    // SAFETY: SQLite passes an open file. Its state is not borrowed while the pragma calls a method.
-    unsafe {
-        // It fails while `ATTACH` loads the schema, and succeeds in the first transaction.
-        let state = get_state_for_release(file).filter(|state| state.must_enable_fetch);
-        if let Some(connection) = state.map(|state| state.get_connection())
-            && connection.enable_fetch(file)
-            && let Ok(state) = get_state(file)
-        {
-            state.must_enable_fetch = false;
-        }
-        run_read_method(file, get_code, lock)
-    }
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_read_method(file, get_code, lock) }
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
@@ -290,7 +279,7 @@ unsafe extern "C" fn control_file(
                     VfsError::RefusedSync(_) => SQLITE_IOERR_WRITE,
                     _ => SQLITE_PERM,
                 };
-                run_method(file, get_code, |file| file.check_commit(!argument.is_null()))
+                run_method(file, get_code, OpenFile::check_commit)
             }
             SQLITE_FCNTL_COMMIT_PHASETWO => {
                 let code = run_method(file, get_commit_code, OpenFile::commit_changes);
@@ -309,33 +298,12 @@ unsafe extern "C" fn control_file(
             }
             SQLITE_FCNTL_PRAGMA => {
                 let [message, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
-                let pragma = borrow_text(*name).zip(borrow_text(*value));
-                if let (Some((name, _)), Ok(file)) = (pragma, get_state(file)) {
-                    file.verified_scripts.record_pragma(name);
+                let Some(name) = borrow_text(*name) else { return SQLITE_NOTFOUND };
+                let value = borrow_text(*value);
+                if let Ok(state) = get_state(file) {
+                    state.record_pragma(name, value.is_some());
                 }
-                if let Ok(file) = get_state(file) {
-                    // SQLite reads and sets this pragma as it compiles it.
-                    if borrow_text(*name)
-                        .is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"query_only"))
-                        && let Some(tracer) = file.get_tracer()
-                    {
-                        tracer.restore_query_only();
-                    }
-                    file.may_serialize |= borrow_text(*name) == Some(c"page_count");
-                    if borrow_text(*name)
-                        .is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"table_list"))
-                    {
-                        file.has_listed_tables |= !file.get_connection().is_autocommit();
-                    }
-                }
-                let mut refusal = pragma.and_then(|(name, value)| find_pragma_refusal(name, value));
-                // SQLite counts it as a write. Only an interrupt, which rolls back, could stop it later.
-                if borrow_text(*name)
-                    .is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"journal_mode"))
-                    && get_state(file).as_ref().is_ok_and(OpenFile::has_unfinished_returning)
-                {
-                    refusal.get_or_insert(LATER_CURSOR_REASON);
-                }
+                let refusal = value.and_then(|value| find_pragma_refusal(name, value));
                 let Some(reason) = refusal else { return SQLITE_NOTFOUND };
                 *message = allocate_message(get_table(), &format_message(reason));
                 SQLITE_ERROR

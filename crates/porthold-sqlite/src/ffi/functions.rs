@@ -211,9 +211,10 @@ fn export_database(call: &Call<'_>) -> Result<Lsn> {
         return Err(create_sql_error(SQLITE_PERM, text).into());
     }
     check_file_permission(call, path)?;
-    let lsn = match call.get_number(1, "lsn")?.map(Lsn).or(call.snapshot_lsn) {
-        Some(lsn) => lsn,
-        None => call.wait_for_position(Position::Latest, call.options.timeout)?,
+    // The snapshot of an open cursor or transaction can lack acknowledged commits.
+    let lsn = match (call.get_number(1, "lsn")?.map(Lsn), call.options.position) {
+        (Some(lsn), _) | (None, Position::At(lsn)) => lsn,
+        (None, _) => call.wait_for_position(Position::Latest, call.options.timeout)?,
     };
     let path = Path::new(OsStr::from_bytes(path.to_bytes()));
     export_file(store, lsn, path, call.options.timeout, || call.check_interrupt())?;

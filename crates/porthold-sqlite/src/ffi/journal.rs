@@ -14,8 +14,6 @@ use super::file::{get_device_characteristics, get_sector_size, ignore_request};
 
 /// A larger buffer is freed with its journal.
 const MAX_SPARE_BYTES: usize = 256 << 10;
-/// Begins the header of a transaction's journal, and ends the record of a super-journal's name.
-const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 
 thread_local! {
     static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -69,19 +67,6 @@ unsafe fn get_bytes<'a>(file: *mut sqlite3_file) -> &'a mut Vec<u8> {
     unsafe { &mut (*file.cast::<JournalObject>()).bytes }
 }
 
-/// Returns whether `file` has stayed open from an earlier transaction, and the current one has not
-/// written it. `journal_mode=TRUNCATE` and `PERSIST` keep it open under a shared lock.
-///
-/// # Safety
-///
-/// `file` is a pager's journal object, and none of its methods is running.
-pub(super) unsafe fn is_journal_inactive(file: *mut sqlite3_file) -> bool {
-    // SAFETY: only `open_journal` installs these methods.
-    unsafe {
-        std::ptr::eq((*file).pMethods, &METHODS) && !get_bytes(file).starts_with(&JOURNAL_MAGIC)
-    }
-}
-
 unsafe extern "C" fn close_journal(file: *mut sqlite3_file) -> c_int {
     // SAFETY: SQLite passes an open journal. What is left in it owns no memory.
     let mut bytes = std::mem::take(unsafe { get_bytes(file) });
@@ -119,9 +104,6 @@ unsafe extern "C" fn write_journal(
     // SAFETY: SQLite passes an open journal and `length` bytes.
     let (bytes, input) =
         unsafe { (get_bytes(file), std::slice::from_raw_parts(buffer.cast(), length as usize)) };
-    // Only the record of a super-journal writes the magic number alone. SQLite ignores the record
-    // without it. Otherwise a rollback restores no page once a local file has deleted the super-journal.
-    let input = if input == JOURNAL_MAGIC { &[0; JOURNAL_MAGIC.len()] } else { input };
     let offset = offset as usize;
     bytes.resize(bytes.len().max(offset), 0);
     let (overwritten, appended) = input.split_at(input.len().min(bytes.len() - offset));

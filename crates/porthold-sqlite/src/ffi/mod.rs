@@ -7,8 +7,8 @@ mod extension;
 mod failed_statements;
 mod file;
 mod fork;
-mod full_text;
 mod functions;
+mod hash_table;
 mod import;
 mod journal;
 mod library;
@@ -26,6 +26,7 @@ mod statement_checks;
 mod trace;
 mod transaction;
 mod vfs;
+mod write_block;
 
 pub(crate) use fork::{ForkGuard, check_process, is_forked};
 pub use library::register_vfs;

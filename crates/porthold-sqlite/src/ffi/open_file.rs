@@ -1,6 +1,6 @@
 //! The state of one open database file, and what each of SQLite's requests does to it.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_int, c_void};
 use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,20 +8,18 @@ use std::sync::Arc;
 use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{
     SQLITE_ABORT, SQLITE_FULL, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_TRUNCATE,
-    SQLITE_IOERR_WRITE, sqlite3, sqlite3_file,
+    SQLITE_IOERR_WRITE, sqlite3, sqlite3_file, sqlite3_stmt,
 };
 
 use super::connection::RawConnection;
 use super::failed_statements::FailedStatements;
 use super::private_state::Layout;
-use super::refusals::{
-    DEFERRED_COMMIT_REASON, EXCLUSIVE_LOCKING_REASON, NO_TRACE_REASON,
-    is_exclusive_locking_compiled_in,
-};
-use super::rtree::wrap_rtree_modules;
+use super::refusals::{DEFERRED_COMMIT_REASON, NO_TRACE_REASON, is_exclusive_locking_compiled_in};
+use super::rtree::{check_rtree_modules, wrap_rtree_modules};
 use super::script::{SharedQueue, VerifiedScripts};
 use super::trace::{TraceRegistration, Tracer};
 use super::vfs::{set_contended_lock, take_retry_ticket};
+use super::write_block::WriteBlock;
 use crate::Database;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
@@ -35,8 +33,6 @@ const VERSION_FIELDS: (u64, usize) = (24, 16);
 const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
 /// SQLite allocates no more than this, so it cannot serialize a larger file.
 const MAX_ALLOCATION_BYTES: u64 = i32::MAX as u64;
-const UNTRACED_ROLLBACK_REASON: &str = "it was rolled back after a change of the trace callback, \
-    which keeps virtual tables from writing until the statement has finished";
 
 /// The fields are dropped in order, and the first two borrow from `database`.
 pub(super) struct OpenFile {
@@ -55,12 +51,11 @@ pub(super) struct OpenFile {
     must_invalidate_page_cache: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
-    /// Whether an attached file has taken the exclusive lock, so that its commit will not ask for it.
-    pub has_attached_exclusive_lock: bool,
-    /// Whether the autocommit write that has the lock can return before its commit: with a row, or
-    /// with `SQLITE_BUSY` from an attached database.
+    /// Whether the autocommit write that has the lock can return before its commit: as an
+    /// `incremental_vacuum` does, or with `SQLITE_BUSY` from an attached database.
     pub may_suspend_write: bool,
-    /// Whether the current write transaction returns rows before its commit.
+    pub write_block: Option<WriteBlock>,
+    /// Whether the current write transaction can return results before its commit.
     returns_rows_early: bool,
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
     /// the next statement fails with it too.
@@ -75,6 +70,8 @@ pub(super) struct OpenFile {
     /// The reason for a rollback that SQLite may have ignored, or that is deferred because it would.
     unreported_rollback: Option<String>,
     failed_statements: FailedStatements,
+    /// The writes that were incomplete at a rollback under this shared lock.
+    rolled_back_writes: Vec<*mut sqlite3_stmt>,
     /// Whether a rollback has kept the shared lock for a blob. If that was a virtual table's, SQLite
     /// closes it and still keeps the lock, for the next transaction.
     may_have_leaked_lock: bool,
@@ -83,22 +80,17 @@ pub(super) struct OpenFile {
     /// Whether another database's R-tree can leak the lock, which this file is not told of. Every
     /// read then marks the running statements.
     has_foreign_rtree: bool,
-    /// Whether the mode has been exclusive under this lock. SQLite keeps the lock for one more
-    /// transaction after the mode is reset.
-    has_exclusive_lock_mode: bool,
     /// Whether a failed script's transaction could not be rolled back. Every file method then fails,
     /// which makes SQLite roll back.
     pub is_rollback_pending: bool,
     /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
     pending_mode: Option<OpenMode>,
     /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
-    pub may_inherit_locking_mode: bool,
-    /// Present if the file is attached, so that the mode can change while SQLite holds its lock.
-    layout: Option<&'static Layout>,
-    /// Whether an attached file has yet to be read through `xFetch`, which checks the mode.
-    pub must_enable_fetch: bool,
+    may_inherit_locking_mode: bool,
     /// Whether the connection has compiled `PRAGMA page_count`, as `sqlite3_serialize` does.
     pub may_serialize: bool,
+    /// SQLite's page size at that time, by which the call multiplies the page count.
+    image_page_size: Option<i64>,
     /// Present once the open is complete.
     trace_registration: Option<TraceRegistration>,
 }
@@ -133,7 +125,7 @@ impl OpenFile {
             mmap_size: 0,
             must_invalidate_page_cache: false,
             is_commit_allowed: None,
-            has_attached_exclusive_lock: false,
+            write_block: None,
             may_suspend_write: false,
             returns_rows_early: false,
             unreported_failure: None,
@@ -144,14 +136,13 @@ impl OpenFile {
             may_have_leaked_lock: false,
             has_inherited_lock: false,
             has_foreign_rtree: false,
-            has_exclusive_lock_mode: false,
             failed_statements: FailedStatements::default(),
+            rolled_back_writes: Vec::new(),
             is_rollback_pending: false,
             pending_mode: Some(uri_options.mode),
             may_inherit_locking_mode: false,
-            layout: None,
-            must_enable_fetch: false,
             may_serialize: false,
+            image_page_size: None,
             trace_registration: None,
         })
     }
@@ -174,13 +165,11 @@ impl OpenFile {
             layout.trace.as_ref().ok_or_else(|| VfsError::Refused(NO_TRACE_REASON.into()))?;
         // A database at a fixed LSN cannot become stale.
         if !matches!(options.position, Position::At(_)) {
-            if is_attached && !options.allows_attach {
+            check_rtree_modules(trace_layout)?;
+            if is_attached {
                 connection.check_attach()?;
             }
             self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
-            if is_attached && options.allows_attach {
-                (self.layout, self.must_enable_fetch) = (Some(layout), true);
-            }
         }
         if self.trace_registration.is_none() {
             wrap_rtree_modules(connection, trace_layout);
@@ -198,8 +187,14 @@ impl OpenFile {
         if !self.may_inherit_locking_mode {
             return Ok(());
         }
-        let check_mode = || self.get_connection().check_locking_mode();
-        self.get_tracer().map_or_else(check_mode, |tracer| tracer.run_untraced(check_mode))
+        self.run_untraced(|| self.get_connection().check_locking_mode())
+    }
+
+    fn run_untraced<T>(&self, run: impl FnOnce() -> T) -> T {
+        match self.get_tracer() {
+            Some(tracer) => tracer.run_untraced(run),
+            None => run(),
+        }
     }
 
     pub fn get_tracer(&self) -> Option<&Rc<Tracer>> {
@@ -215,7 +210,7 @@ impl OpenFile {
             && self.session.get_snapshot_lsn().is_some()
             && self.session.pipeline.is_none()
             && !self.get_connection().is_vacuum_running()
-            && (self.layout.is_some() || self.get_connection().has_rtree_outside(self.object))
+            && self.get_connection().has_rtree_outside(self.object)
         {
             self.session.check_snapshot_is_current()?;
         }
@@ -227,6 +222,9 @@ impl OpenFile {
     #[inline]
     pub fn check_held_lock(&mut self) -> VfsResult<()> {
         self.restore_tracer()?;
+        if !self.rolled_back_writes.is_empty() {
+            self.check_rolled_back_writes()?;
+        }
         if self.may_have_leaked_lock {
             if self.get_connection().list_marked_statements().next().is_none() {
                 self.session.check_snapshot_is_current()?;
@@ -239,12 +237,20 @@ impl OpenFile {
             }
             self.get_connection().mark_running_statements();
         }
-        self.has_exclusive_lock_mode |=
-            self.layout.is_some_and(|layout| layout.is_locking_exclusive(self.get_connection()));
-        match self.has_exclusive_lock_mode {
-            true => Err(VfsError::Refused(EXCLUSIVE_LOCKING_REASON.into())),
-            false => Ok(()),
+        Ok(())
+    }
+
+    /// Refuses a read while a write is running that has lost its transaction. SQLite lets it go on,
+    /// and it would change a page that `xFetch` has lent from the shared cache.
+    #[cold]
+    fn check_rolled_back_writes(&mut self) -> VfsResult<()> {
+        let running: Vec<_> = self.get_connection().list_incomplete_writes().collect();
+        self.rolled_back_writes.retain(|statement| running.contains(statement));
+        if self.rolled_back_writes.is_empty() || self.session.is_writing() {
+            return Ok(());
         }
+        let text = "a write is unfinished whose transaction was rolled back; close its cursor";
+        Err(VfsError::Refused(text.into()))
     }
 
     /// Returns whether the file is locked outside an explicit transaction, by a statement or by a leak.
@@ -252,11 +258,41 @@ impl OpenFile {
         self.session.get_snapshot_lsn().is_some() && self.get_connection().is_autocommit()
     }
 
-    /// Returns whether the application has control ahead of a commit that `autocommit_returning` allows.
-    pub fn has_unfinished_returning(&self) -> bool {
-        self.session.options.allows_autocommit_returning
-            && self.get_tracer().is_some_and(|tracer| tracer.is_application_behind_row())
-            && self.get_connection().is_autocommit()
+    /// Records a pragma that SQLite is compiling for this file.
+    pub fn record_pragma(&mut self, name: &CStr, has_value: bool) {
+        if has_value {
+            self.verified_scripts.record_pragma(name);
+        }
+        match &name.to_bytes().to_ascii_lowercase()[..] {
+            // SQLite reads and sets it as it compiles it, so it needs the application's value.
+            b"query_only" => self.suspend_write_block(),
+            b"page_count" => {
+                self.may_serialize = true;
+                self.image_page_size = self.get_page_size();
+            }
+            b"table_list" => self.has_listed_tables |= !self.get_connection().is_autocommit(),
+            _ => {}
+        }
+    }
+
+    fn get_page_size(&self) -> Option<i64> {
+        let connection = self.get_connection();
+        let schema = connection.find_schema(self.object)?;
+        self.run_untraced(|| connection.get_page_size(schema))
+    }
+
+    #[inline]
+    pub fn suspend_write_block(&mut self) {
+        if let Some(block) = &mut self.write_block {
+            block.suspend();
+        }
+    }
+
+    /// Notes whether the failure of the open write transaction may go to a reset alone.
+    fn record_early_results(&mut self) {
+        self.returns_rows_early |= self.session.options.allows_autocommit_returning
+            && self.session.has_write_lock()
+            && self.get_connection().may_commit_in_reset();
     }
 
     /// Records the failure of a file method, whose code is `code`, and returns the code for SQLite.
@@ -274,13 +310,14 @@ impl OpenFile {
             self.has_failed_write = true;
             self.get_tracer().into_iter().for_each(Tracer::install_callback);
         }
+        self.record_early_results();
         let result_code = self.record_hidden_error(&error, code);
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
         } else if std::mem::take(&mut self.returns_rows_early) {
             let reason = error.to_string();
-            self.unreported_failure = Some(VfsError::EarlierCommit { code, reason });
-        } else if self.session.get_snapshot_lsn().is_some() && self.is_serializing_unchecked() {
+            self.unreported_failure.get_or_insert(VfsError::EarlierCommit { code, reason });
+        } else if self.session.get_snapshot_lsn().is_some() && self.is_serializing() {
             self.unreported_failure = Some(VfsError::IncompleteImage(error.to_string()));
         }
         result_code
@@ -312,13 +349,8 @@ impl OpenFile {
         }
         self.unreported_rollback.get_or_insert_with(|| reason.to_string());
         // Any other compilation reports a virtual table's error, which keeps its code.
-        let is_ignored = self.get_connection().is_loading_statistics() || self.may_list_tables();
+        let is_ignored = self.get_connection().is_loading_statistics() || self.has_listed_tables;
         if is_ignored { SQLITE_ABORT } else { code }
-    }
-
-    fn may_list_tables(&self) -> bool {
-        // SQLite reports an unqualified pragma to no attached file.
-        self.has_listed_tables || self.layout.is_some()
     }
 
     /// Returns whether an I/O error would roll back an explicit transaction, and might fail no call.
@@ -357,16 +389,31 @@ impl OpenFile {
             && self.failed_statements.is_error_pending(self.get_connection())
     }
 
-    fn is_serializing_unchecked(&self) -> bool {
-        self.may_serialize && self.get_connection().is_serializing_unchecked()
+    fn is_serializing(&self) -> bool {
+        self.may_serialize && self.get_connection().is_serializing()
     }
 
-    /// Loads the file for a `sqlite3_serialize` that would ignore a read error.
-    pub fn preload_image(&mut self) -> VfsResult<()> {
-        match self.session.get_file_size() <= MAX_ALLOCATION_BYTES {
-            true => self.session.preload_bytes(MAX_ALLOCATION_BYTES),
-            false => Ok(()),
+    /// Loads the file for a `sqlite3_serialize`, which may ignore a read error. Fails if the call,
+    /// which takes the page size before it locks the file, has an old one.
+    pub fn prepare_image(&mut self) -> VfsResult<()> {
+        let Some((old_size, new_size)) = self.image_page_size.zip(self.get_page_size()) else {
+            let text = "sqlite3_serialize is refused, because PRAGMA page_size cannot run";
+            return Err(VfsError::Refused(text.into()));
+        };
+        if old_size != new_size {
+            return Err(VfsError::Refused(format!(
+                "page_size has changed from {old_size} to {new_size}; repeat sqlite3_serialize"
+            )));
         }
+        if self.session.get_file_size() > MAX_ALLOCATION_BYTES {
+            return Ok(());
+        }
+        self.session.preload_bytes(MAX_ALLOCATION_BYTES)
+    }
+
+    #[inline]
+    pub fn has_unreported_failure(&self) -> bool {
+        self.unreported_failure.is_some()
     }
 
     /// Fails, once, if the application may have missed the failure of a commit.
@@ -400,8 +447,8 @@ impl OpenFile {
         self.session.begin_read()?;
         self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
         // The lock is the last request whose failure `sqlite3_serialize` reports.
-        if self.is_serializing_unchecked() {
-            self.preload_image().inspect_err(|_| self.session.end_read())?;
+        if self.is_serializing() {
+            self.prepare_image().inspect_err(|_| self.session.end_read())?;
         }
         // A schema load or a backup locks with no running statement, and releases the lock itself.
         let connection = self.get_connection();
@@ -420,14 +467,14 @@ impl OpenFile {
             return Err(VfsError::UnreportedRollback(reason));
         }
         let connection = self.get_connection();
-        if connection.is_commit_deferred() {
-            return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
-        }
-        let refusal = connection.find_early_result_refusal();
-        if let Some(reason) = refusal
-            && !self.session.options.allows_autocommit_returning
-        {
-            return Err(VfsError::Refused(reason.into()));
+        let must_commit_first = !self.session.options.allows_autocommit_returning;
+        if must_commit_first {
+            if connection.is_commit_deferred() {
+                return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
+            }
+            if let Some(reason) = connection.find_early_result_refusal() {
+                return Err(VfsError::Refused(reason.into()));
+            }
         }
         self.is_commit_allowed = None;
         let lock = &self.session.store.write_lock;
@@ -437,26 +484,17 @@ impl OpenFile {
                 set_contended_lock(lock.clone(), ticket);
             }
         })?;
-        (self.returns_rows_early, self.may_have_leaked_lock) = (refusal.is_some(), false);
+        self.may_have_leaked_lock = false;
+        self.record_early_results();
         self.may_suspend_write = false;
-        if connection.is_autocommit() {
-            let statement = connection.find_write_with_rows();
-            self.may_suspend_write = statement.is_some() || connection.list_schemas().count() > 2;
-            if let Some((tracer, statement)) = self.get_tracer().zip(statement) {
-                tracer.begin_pending_commit(self.object, statement);
+        if must_commit_first && connection.is_autocommit() {
+            if connection.is_incremental_vacuum_running()
+                && let Some(tracer) = self.get_tracer()
+            {
+                self.write_block = Some(WriteBlock::new(connection, tracer.get_query_only_flag()));
             }
-        }
-        Ok(())
-    }
-
-    /// Readers have snapshots, so this lock has nobody to wait for. A commit takes it for every file
-    /// before it commits any, unless `BEGIN EXCLUSIVE` or a full page cache has taken it earlier.
-    pub fn acquire_exclusive_lock(&mut self) -> VfsResult<()> {
-        if self.layout.is_some() {
-            if self.get_connection().is_autocommit() {
-                self.get_connection().check_before_commit(self.object)?;
-            }
-            self.has_attached_exclusive_lock = true;
+            self.may_suspend_write =
+                self.write_block.is_some() || connection.list_schemas().count() > 2;
         }
         Ok(())
     }
@@ -464,21 +502,23 @@ impl OpenFile {
     /// Ends the write transaction, and the read transaction unless `keeps_snapshot`.
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
-        if self.get_tracer().is_some_and(|tracer| tracer.end_pending_commit(self.object))
-            && self.session.has_write_lock()
-            && self.get_connection().is_autocommit()
-        {
-            let (code, reason) = (SQLITE_IOERR_WRITE, UNTRACED_ROLLBACK_REASON.into());
-            self.unreported_failure.get_or_insert(VfsError::EarlierCommit { code, reason });
-        }
-        (self.returns_rows_early, self.is_rollback_pending) = (false, false);
+        self.suspend_write_block();
+        self.write_block = None;
+        self.returns_rows_early = false;
+        self.is_rollback_pending = false;
         self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
-        (self.has_failed_write, self.has_attached_exclusive_lock) = (false, false);
+        self.has_failed_write = false;
         self.has_failed_commit &= keeps_snapshot;
         self.has_inherited_lock &= keeps_snapshot;
         self.has_foreign_rtree &= keeps_snapshot;
-        self.has_exclusive_lock_mode &= keeps_snapshot;
-        // A commit has released the write lock by now.
+        if !keeps_snapshot {
+            // With no `xFetch`, such a write may have changed SQLite's own cached pages.
+            self.must_invalidate_page_cache |= !self.rolled_back_writes.is_empty();
+            self.rolled_back_writes.clear();
+        } else if self.session.has_write_lock() {
+            // A commit has released the write lock by now.
+            self.rolled_back_writes = self.get_connection().list_incomplete_writes().collect();
+        }
         self.may_have_leaked_lock = keeps_snapshot
             && self.session.has_write_lock()
             && self.get_connection().has_open_blob();
@@ -519,23 +559,19 @@ impl OpenFile {
     }
 
     /// Phase one of a commit. SQLite ignores errors in phase two of a commit to several databases.
-    pub fn check_commit(&mut self, has_super_journal: bool) -> VfsResult<()> {
+    pub fn check_commit(&mut self) -> VfsResult<()> {
         // The rollback of a refused commit syncs again.
         if self.is_commit_allowed.is_some() {
             return Ok(());
         }
-        let result = self.get_connection().check_commit(self.object);
+        let result = self.get_connection().check_other_databases(self.object);
         self.is_commit_allowed = Some(result.is_ok());
         // A rollback syncs too, and keeps the write lock if that fails. Phase two would still be refused.
-        match result {
-            Err(refusal) if !has_super_journal => {
-                match self.session.has_original_change_counter() {
-                    Ok(true) => Ok(()),
-                    Ok(false) => Err(refusal),
-                    Err(_) => Err(VfsError::RefusedSync(refusal.to_string())),
-                }
-            }
-            result => result,
+        let Err(refusal) = result else { return Ok(()) };
+        match self.session.has_original_change_counter() {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(refusal),
+            Err(_) => Err(VfsError::RefusedSync(refusal.to_string())),
         }
     }
 
@@ -545,6 +581,7 @@ impl OpenFile {
         }
         // An untraced `COMMIT` can precede a deferred rollback. The transaction is complete.
         self.unreported_rollback = None;
+        self.record_early_results();
         self.session.commit_changes()
     }
 }

@@ -1,8 +1,8 @@
 //! Reads the settings of a connection that SQLite's interface can replace but not return.
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
-//! scratch connection and finding the change. Only the result code of a halted statement, each
-//! [`Flag`], the row of `PRAGMA query_only` and the methods of the R-tree modules are ever written.
+//! scratch connection and finding the change, whatever SQLite's version is. Only the result code of
+//! a halted statement, each [`Flag`] and the methods of the R-tree modules are ever written.
 //! See journal/bugs/sqlite/queue-skips-hooks.md and journal/design/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
@@ -12,58 +12,31 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use rusqlite::ffi::{
-    SQLITE_MISMATCH, SQLITE_OK, SQLITE_OPEN_READWRITE, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_UTF8,
-    sqlite3, sqlite3_module, sqlite3_stmt, sqlite3_value, sqlite3_vtab,
+    SQLITE_MISMATCH, SQLITE_OK, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_UTF8, sqlite3, sqlite3_module,
+    sqlite3_stmt, sqlite3_value, sqlite3_vtab,
 };
 
-use super::api::{
-    TableDeclarer, TraceSetter, get_api, get_authorizer_setter, get_module_functions,
-    get_trace_setter,
-};
+use super::api::{TableDeclarer, TraceSetter, get_api, get_module_functions, get_trace_setter};
 use super::connection::{OwnedConnection, RawConnection};
+use super::hash_table::{HashTable, NamedValue};
 use super::statement::Statement;
 
-/// The first version whose source has not been compared with the structures below.
-const UNVERIFIED_VERSION_NUMBER: c_int = 3_056_000;
 /// A prepared statement's structure is larger than this, and has its result code within it.
 const STATEMENT_PREFIX_BYTES: usize = 96;
 
 static LAYOUT: OnceLock<Layout> = OnceLock::new();
-
-/// SQLite's `Hash`.
-#[repr(C)]
-struct HashTable {
-    bucket_count: u32,
-    element_count: u32,
-    first: *const HashElement,
-    buckets: *const c_void,
-}
-
-impl HashTable {
-    /// # Safety
-    ///
-    /// The table does not change while the result is in use.
-    unsafe fn list_values(self) -> impl Iterator<Item = *mut c_void> {
-        // SAFETY: guaranteed by the caller.
-        unsafe { std::iter::successors(self.first.as_ref(), |element| element.next.as_ref()) }
-            .map(|element| element.value)
-    }
-}
-
-/// The start of SQLite's `HashElem`.
-#[repr(C)]
-struct HashElement {
-    next: *const HashElement,
-    previous: *const HashElement,
-    /// A [`Module`], or a [`Collation`] for each of the three text encodings.
-    value: *mut c_void,
-}
 
 /// The start of SQLite's `Module`.
 #[repr(C)]
 struct Module {
     methods: *const sqlite3_module,
     name: *const c_char,
+}
+
+impl NamedValue for Module {
+    fn get_name(&self) -> *const c_char {
+        self.name
+    }
 }
 
 /// The fields of `struct sqlite3` from `nVTrans` to `aVTrans`.
@@ -105,12 +78,20 @@ struct Collation {
     destroy: usize,
 }
 
+/// One for each text encoding.
+type Collations = [Collation; 3];
+
+impl NamedValue for Collations {
+    fn get_name(&self) -> *const c_char {
+        self[0].name
+    }
+}
+
 /// The byte offsets of fields in `struct sqlite3`. Those that were not found are `None`.
 pub(super) struct Layout {
     /// The callbacks of the commit, rollback and update hooks, and of the pre-update hook if the
     /// library has one.
     hooks: Option<Vec<usize>>,
-    locking_mode: Option<usize>,
     collations: Option<usize>,
     pub trace: Option<TraceLayout>,
 }
@@ -202,24 +183,15 @@ impl Layout {
         if let Some(layout) = LAYOUT.get() {
             return Ok(layout);
         }
-        let layout =
-            Self::locate_fields(&OwnedConnection::open(c":memory:", SQLITE_OPEN_READWRITE)?)?;
+        let layout = Self::locate_fields(&OwnedConnection::open_scratch()?)?;
         Ok(LAYOUT.get_or_init(|| layout))
     }
 
     fn locate_fields(&OwnedConnection(scratch): &OwnedConnection) -> rusqlite::Result<Self> {
         let (api, handle, marker) = (get_api(), scratch.as_ptr(), mark_field as *const c_void);
         // SAFETY: SQLite allocates a connection with its own allocator, and zeroes it. Each read is
-        // within that allocation. No statement runs while a hook is set, and none uses the collation.
+        // within that allocation. No statement runs while a hook is set.
         unsafe {
-            // An automatic extension of the host may have set one that denies the statements below.
-            if let Some(set_authorizer) = get_authorizer_setter() {
-                set_authorizer(handle, null(), null_mut());
-            }
-            // It may also have begun a transaction, in which the probe table would get no `xSync`.
-            if !scratch.is_autocommit() {
-                scratch.query_rows(c"ROLLBACK", |_| {})?;
-            }
             let offsets = (0..(api.msize)(handle.cast()) as usize / size_of::<usize>())
                 .map(|index| index * size_of::<usize>());
             let locate_callback = |set_callback: &dyn Fn(*const c_void)| {
@@ -237,56 +209,58 @@ impl Layout {
             let busy_handler =
                 locate_callback(&|callback| _ = (api.busy_handler)(handle, callback, null_mut()));
 
+            let trace = TraceLayout::locate_fields(scratch, commit.unwrap_or(0))?;
             let mut hooks = vec![commit, rollback, update];
             if (api.compileoption_used)(c"ENABLE_PREUPDATE_HOOK".as_ptr()) != 0 {
-                // An extension cannot set this hook. Its callback is two words before the WAL hook's.
+                // An extension cannot set this hook. Its callback is the second of the three words
+                // between the parser and the WAL hook.
                 let wal =
                     locate_callback(&|callback| _ = (api.wal_hook)(handle, callback, null_mut()));
-                hooks.push(wal.and_then(|offset| offset.checked_sub(2 * size_of::<usize>())));
+                let distance = 2 * size_of::<usize>();
+                let offset = trace.as_ref().map(|trace| trace.parser + distance);
+                hooks.push(offset.filter(|offset| wal == Some(offset + distance)));
             }
 
-            // The default locking mode is a byte before the hooks.
-            let mut candidates: Vec<_> = (0..commit.unwrap_or(0)).collect();
-            let modes = [(c"PRAGMA locking_mode=NORMAL", 0), (c"PRAGMA locking_mode=EXCLUSIVE", 1)];
-            for (pragma, value) in modes.repeat(2) {
-                scratch.query_rows(pragma, |_| {})?;
-                candidates.retain(|&offset| scratch.read_field::<u8>(offset) == value);
-            }
-
-            let mut layout = Self {
-                hooks: hooks.into_iter().collect(),
-                locking_mode: get_only_offset(&candidates),
-                collations: None,
-                trace: TraceLayout::locate_fields(scratch, commit.unwrap_or(0))?,
-            };
-            // The table of collations precedes the busy handler. No pointer is followed unless its count moves.
-            if let Some(offset) =
-                busy_handler.and_then(|offset| offset.checked_sub(size_of::<HashTable>()))
-                && (api.libversion_number)() < UNVERIFIED_VERSION_NUMBER
-            {
-                let count_elements = || scratch.read_field::<HashTable>(offset).element_count;
-                let (name, old_count) = (c"porthold_marker", count_elements());
-                if (api.create_collation_v2)(
-                    handle,
-                    name.as_ptr(),
-                    SQLITE_UTF8,
-                    null_mut(),
-                    marker,
-                    null(),
-                ) != SQLITE_OK
-                {
-                    return Err(scratch.get_error());
-                }
-                layout.collations =
-                    (count_elements() == old_count.wrapping_add(1)).then_some(offset);
-                if layout.list_comparators(scratch, name.to_bytes())
-                    != Some([(marker.addr(), 0)].into())
-                {
-                    layout.collations = None;
-                }
+            let mut layout = Self { hooks: hooks.into_iter().collect(), collations: None, trace };
+            // The table of collations precedes the busy handler.
+            layout.collations =
+                busy_handler.and_then(|offset| offset.checked_sub(size_of::<HashTable>()));
+            if !layout.can_read_collations(scratch)? {
+                layout.collations = None;
             }
             Ok(layout)
         }
+    }
+
+    /// Returns whether [`Self::list_comparators`] sees a new collation, and then its replacement.
+    fn can_read_collations(&self, scratch: RawConnection) -> rusqlite::Result<bool> {
+        let Some(offset) = self.collations else { return Ok(false) };
+        let name = c"porthold_marker";
+        let marker = mark_field as *const c_void;
+        for argument in [5, 10] {
+            // SAFETY: no statement uses the collation, and the offset is within the connection.
+            let table = unsafe {
+                let code = (get_api().create_collation_v2)(
+                    scratch.as_ptr(),
+                    name.as_ptr(),
+                    SQLITE_UTF8,
+                    std::ptr::without_provenance_mut(argument),
+                    marker,
+                    null(),
+                );
+                if code != SQLITE_OK {
+                    return Err(scratch.get_error());
+                }
+                scratch.read_field::<HashTable>(offset)
+            };
+            let expected = BTreeSet::from([(marker.addr(), argument)]);
+            if !table.has_structure::<Collations>()?
+                || self.list_comparators(scratch, name.to_bytes()) != Some(expected)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns false only if `connection` is known to have no commit, rollback, update or pre-update hook.
@@ -296,26 +270,16 @@ impl Layout {
         self.hooks.as_ref().is_none_or(|offsets| offsets.iter().copied().any(is_set))
     }
 
-    /// Returns whether the last unqualified `PRAGMA locking_mode` is known to have been `EXCLUSIVE`.
-    #[inline]
-    pub fn is_locking_exclusive(&self, connection: RawConnection) -> bool {
-        // SAFETY: the offset is that of a byte.
-        self.locking_mode.is_some_and(|offset| unsafe { connection.read_field::<u8>(offset) } != 0)
-    }
-
     /// Returns the address and argument of each function of the collation `name`, if they can be read.
     pub fn list_comparators(
         &self,
         connection: RawConnection,
         name: &[u8],
     ) -> Option<BTreeSet<(usize, usize)>> {
-        // SAFETY: the structures are those of this version of SQLite, and this thread has the connection.
+        // SAFETY: the table's structure was checked, and this thread has the connection.
         unsafe {
-            let collations = (connection.read_field::<HashTable>(self.collations?).list_values())
-                .map(|value| &*value.cast::<[Collation; 3]>())
-                .find(|[first, ..]| {
-                    CStr::from_ptr(first.name).to_bytes().eq_ignore_ascii_case(name)
-                })?;
+            let table = connection.read_field::<HashTable>(self.collations?);
+            let collations = &*table.find_value::<Collations>(name)?;
             let defined = collations.iter().filter(|collation| collation.compare != 0);
             Some(defined.map(|collation| (collation.compare, collation.argument)).collect())
         }
@@ -459,8 +423,8 @@ impl TraceLayout {
         Ok(get_only_offset(&candidates))
     }
 
-    /// Returns the offsets at which a [`VirtualTableState`] follows a write to a virtual table, or
-    /// `None` if SQLite has no virtual tables.
+    /// Returns the offsets at which a [`VirtualTableState`] follows a write to a virtual table and
+    /// lists its module, or `None` if SQLite has no virtual tables.
     fn locate_virtual_tables(scratch: RawConnection) -> rusqlite::Result<Option<Vec<usize>>> {
         let Some((create_module, declare_table)) = get_module_functions() else { return Ok(None) };
         // SAFETY: SQLite allocates a connection with its own allocator. The table is never freed, and
@@ -477,7 +441,17 @@ impl TraceLayout {
             }
             scratch.query_rows(c"INSERT INTO porthold_probe VALUES (1)", |_| {})?;
             ProbeTable::match_state(table.cast(), 0, false);
-            Ok(Some(std::mem::take(&mut (*table).candidates)))
+            let mut offsets = Vec::new();
+            for offset in std::mem::take(&mut (*table).candidates) {
+                let modules = VirtualTableState::read_fields(scratch, offset).modules;
+                if modules.has_structure::<Module>()?
+                    && let Some(module) = modules.find_value::<Module>(b"porthold_probe")
+                    && std::ptr::eq((*module).methods, &PROBE_MODULE)
+                {
+                    offsets.push(offset);
+                }
+            }
+            Ok(Some(offsets))
         }
     }
 
@@ -498,22 +472,15 @@ impl TraceLayout {
         self.get_virtual_table_state(connection).is_some_and(|state| state.transaction_count > 0)
     }
 
-    /// Returns the field that points to the methods of the module `name`, if it can be read.
+    /// Returns the field that points to the methods of the module `name`, if there is one.
     pub fn find_module_methods(
         &self,
         connection: RawConnection,
         name: &CStr,
     ) -> Option<*mut *const sqlite3_module> {
-        // SAFETY: the structures are those of this version of SQLite, and this thread has the connection.
-        unsafe {
-            if (get_api().libversion_number)() >= UNVERIFIED_VERSION_NUMBER {
-                return None;
-            }
-            (self.get_virtual_table_state(connection)?.modules.list_values())
-                .map(|value| value.cast::<Module>())
-                .find(|&module| CStr::from_ptr((*module).name) == name)
-                .map(|module| &raw mut (*module).methods)
-        }
+        let modules = self.get_virtual_table_state(connection)?.modules;
+        // SAFETY: the table's structure was checked, and this thread has the connection.
+        unsafe { Some(&raw mut (*modules.find_value::<Module>(name.to_bytes())?).methods) }
     }
 
     pub fn is_compiling(&self, connection: RawConnection) -> bool {
@@ -582,25 +549,6 @@ impl TraceLayout {
             *code = new_code;
         }
         is_match
-    }
-}
-
-/// Stores `new_integer` in `value`, if it is `old_integer` and has that in its first field.
-///
-/// # Safety
-///
-/// `value` is an integer column of a current row, and this thread has its connection.
-pub(super) unsafe fn replace_integer(
-    value: *mut sqlite3_value,
-    old_integer: i64,
-    new_integer: i64,
-) {
-    let field = value.cast::<i64>();
-    // SAFETY: guaranteed by the caller. The structure has an integer, so it is at least that large.
-    unsafe {
-        if (get_api().value_int64)(value) == old_integer && field.read_unaligned() == old_integer {
-            field.write_unaligned(new_integer);
-        }
     }
 }
 
@@ -691,7 +639,7 @@ impl RawConnection {
 fn locates_every_field_in_the_linked_sqlite() {
     super::register_vfs().unwrap();
     let layout = Layout::get().unwrap();
-    assert!(layout.hooks.is_some() && layout.locking_mode.is_some() && layout.collations.is_some());
+    assert!(layout.hooks.is_some() && layout.collations.is_some());
     let trace = layout.trace.as_ref().unwrap();
     assert!(trace.interrupt.is_some() && trace.virtual_tables.is_some());
 }
@@ -699,7 +647,7 @@ fn locates_every_field_in_the_linked_sqlite() {
 #[test]
 fn tells_a_flag_from_the_bits_of_a_counter() {
     super::register_vfs().unwrap();
-    let connection = OwnedConnection::open(c":memory:", SQLITE_OPEN_READWRITE).unwrap();
+    let connection = OwnedConnection::open_scratch().unwrap();
     let run_sql = |sql| connection.0.query_rows(sql, |_| {});
     let add_changes = |count| (0..count).try_for_each(|_| run_sql(c"INSERT INTO ids VALUES (1)"));
     run_sql(c"CREATE TABLE ids (id)").unwrap();
@@ -719,7 +667,9 @@ fn tells_a_flag_from_the_bits_of_a_counter() {
 #[test]
 fn locates_the_trace_fields_after_an_automatic_extension_began_a_transaction() {
     super::register_vfs().unwrap();
-    let connection = OwnedConnection::open(c":memory:", SQLITE_OPEN_READWRITE).unwrap();
+    let connection = OwnedConnection::open_scratch().unwrap();
     connection.0.query_rows(c"BEGIN", |_| {}).unwrap();
-    assert!(Layout::locate_fields(&connection).unwrap().trace.is_some());
+    assert!(
+        Layout::locate_fields(&connection.clear_host_state().unwrap()).unwrap().trace.is_some()
+    );
 }

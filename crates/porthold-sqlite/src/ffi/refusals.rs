@@ -1,20 +1,18 @@
 //! Inspects the connection that a file belongs to, to refuse uses that could give wrong results.
 //!
-//! The checks look at SQLite's state, not at SQL text, which misses abbreviations and settings
-//! inherited by attached databases.
+//! The checks look at SQLite's state, not at SQL text, which misses abbreviations and
+//! inherited settings.
 
 use std::ffi::{CStr, c_int};
 
-use rusqlite::ffi::{
-    SQLITE_BUSY, SQLITE_FCNTL_JOURNAL_POINTER, SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt,
-};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_OK, SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
-use super::journal::is_journal_inactive;
 use super::private_state::TraceLayout;
 use super::script::split_keyword;
 use crate::error::{VfsError, VfsResult};
+use crate::options::ATTACH_REMEDY;
 
 impl RawConnection {
     /// Refuses a shared lock that SQLite would never release, because the connection's default
@@ -35,13 +33,6 @@ impl RawConnection {
         }
     }
 
-    /// Makes SQLite call `xFetch` for the pages of `file`, even those that it has cached, and returns
-    /// whether it does. No method of `file` may be borrowing its state.
-    pub fn enable_fetch(self, file: *mut sqlite3_file) -> bool {
-        self.find_schema(file)
-            .is_some_and(|schema| self.run_pragma(schema, "mmap_size=1073741824").is_ok())
-    }
-
     pub fn is_vacuum_running(self) -> bool {
         self.list_running_writes().any(|write| write.has_keyword("VACUUM"))
     }
@@ -52,37 +43,10 @@ impl RawConnection {
         if self.is_vacuum_running() {
             return Ok(());
         }
-        Err(VfsError::Refused(
-            "ATTACH is refused, because PRAGMA locking_mode=EXCLUSIVE could then fix the snapshot \
-             undetected; open this database as main and attach the others, or add allow_attach=1"
-                .into(),
-        ))
-    }
-
-    /// Refuses a commit of `file` that would not be atomic.
-    pub fn check_commit(self, file: *mut sqlite3_file) -> VfsResult<()> {
-        if self.has_open_journal(file) == Some(false) {
-            return Err(VfsError::Refused(JOURNAL_OFF_REASON.into()));
-        }
-        self.check_other_databases(file)
-    }
-
-    /// Refuses a transaction that has changed `file` and locked another named database, before any
-    /// file's commit. A WAL file of an earlier schema commits ahead of [`Self::check_commit`].
-    pub fn check_before_commit(self, file: *mut sqlite3_file) -> VfsResult<()> {
-        if self.has_open_journal(file) == Some(true) && self.check_other_databases(file).is_err() {
-            return Err(VfsError::RefusedCommit(MULTIPLE_DATABASES_REASON));
-        }
-        Ok(())
-    }
-
-    /// Returns `None` unless `file` has a write transaction. Its first change opens the journal, or
-    /// writes the header of one that has stayed open.
-    fn has_open_journal(self, file: *mut sqlite3_file) -> Option<bool> {
-        let schema = self.list_written_schemas().find(|schema| self.get_file(schema) == file)?;
-        let journal: *mut sqlite3_file = self.get_pointer(schema, SQLITE_FCNTL_JOURNAL_POINTER);
-        // SAFETY: a pager always has a journal object, whose methods are null if closed.
-        Some(unsafe { !(*journal).pMethods.is_null() && !is_journal_inactive(journal) })
+        Err(VfsError::Refused(format!(
+            "ATTACH is refused, because the main database would commit ahead of this one, and its \
+             pragmas would apply unchecked; {ATTACH_REMEDY}"
+        )))
     }
 
     /// Refuses a write transaction on any named database but `file`.
@@ -127,25 +91,44 @@ impl RawConnection {
         let has_write_behind = |is_suspended: fn(&RunningWrite) -> bool| {
             self.list_running_writes().any(|write| is_suspended(&write))
                 && (self.list_running_writes()).any(|write| {
-                    !is_suspended(&write) && !write.is_busy && !write.has_keyword("BEGIN")
+                    !is_suspended(&write) && !write.is_busy() && !write.has_keyword("BEGIN")
                 })
         };
         // An `incremental_vacuum` that is executing cannot be told from one between two rows.
         self.is_autocommit()
             && (has_write_behind(|write| write.may_defer_commit())
-                || has_write_behind(|write| write.is_busy || write.has_row))
+                || has_write_behind(|write| write.is_busy() || write.has_row))
     }
 
-    /// Returns a running write that can return rows, and so control, before it ends. A blob is at a row.
-    pub fn find_write_with_rows(self) -> Option<*mut sqlite3_stmt> {
+    /// Returns whether the commit can be left to the reset of a running write, because that
+    /// returns rows, and so control, before it ends.
+    pub fn may_commit_in_reset(self) -> bool {
+        self.is_autocommit()
+            && self
+                .list_running_writes()
+                .any(|write| write.returns_rows || write.may_defer_commit())
+    }
+
+    /// Returns the writes that have not failed, and may have changes left to make. One with
+    /// `RETURNING` makes all before its first row, and a rollback ends a blob.
+    pub fn list_incomplete_writes(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
+        // A write that got `SQLITE_BUSY` has the main database's lock only if another one was busy.
+        let has_attached_database = self.list_schemas().count() > 2;
         self.list_running_writes()
-            .find(|write| write.returns_rows || write.may_defer_commit())
+            .filter(|write| write.sql.is_some() && !write.has_row)
+            .filter(move |write| {
+                write.code == SQLITE_OK || write.is_busy() && has_attached_database
+            })
             .map(|write| write.statement)
+    }
+
+    pub fn is_incremental_vacuum_running(self) -> bool {
+        self.list_running_writes().any(|write| write.is_incremental_vacuum())
     }
 
     /// Returns whether a write got `SQLITE_BUSY`, and awaits a retry.
     pub fn has_busy_write(self) -> bool {
-        self.list_running_writes().any(|write| write.is_busy)
+        self.list_running_writes().any(|write| write.is_busy())
     }
 
     pub fn has_running_write(self) -> bool {
@@ -175,11 +158,11 @@ impl RawConnection {
         })
     }
 
-    /// Returns whether a `sqlite3_serialize` is running that replaces unreadable pages with zeros.
-    pub fn is_serializing_unchecked(self) -> bool {
+    /// Returns whether a `sqlite3_serialize` is running.
+    pub fn is_serializing(self) -> bool {
         // SAFETY: see `RawConnection::new`. Statements are only inspected, and none is finalized meanwhile.
         let get_sql = |statement| unsafe { borrow_text((get_api().sql)(statement)) };
-        self.list_running_statements().filter_map(get_sql).any(is_unchecked_serialize)
+        self.list_running_statements().filter_map(get_sql).any(is_serialize_statement)
     }
 
     /// Returns the running statements that write. None may be finalized meanwhile.
@@ -192,8 +175,8 @@ impl RawConnection {
                 sql: borrow_text((api.sql)(statement)),
                 returns_rows: (api.column_count)(statement) > 0,
                 has_row: (api.data_count)(statement) > 0,
-                is_busy: TraceLayout::find()
-                    .is_some_and(|layout| layout.get_result_code(statement) & 0xff == SQLITE_BUSY),
+                code: TraceLayout::find()
+                    .map_or(SQLITE_OK, |layout| layout.get_result_code(statement)),
             })
         })
     }
@@ -204,20 +187,24 @@ struct RunningWrite<'a> {
     sql: Option<&'a CStr>,
     returns_rows: bool,
     has_row: bool,
-    /// Whether it got `SQLITE_BUSY`, and was neither reset nor stepped again.
-    is_busy: bool,
+    code: c_int,
 }
 
 impl RunningWrite<'_> {
+    /// Returns whether it got `SQLITE_BUSY`, and was neither reset nor stepped again.
+    fn is_busy(&self) -> bool {
+        self.code & 0xff == SQLITE_BUSY
+    }
+
     fn may_defer_commit(&self) -> bool {
-        // The rows of this pragma have no column, so `has_row` is false for them.
-        let is_incremental_vacuum =
+        // A blob's statement has no text. Neither it nor the pragma has a column, and so a row.
+        self.has_row || self.sql.is_none() || self.is_incremental_vacuum()
+    }
+
+    fn is_incremental_vacuum(&self) -> bool {
+        let has_name =
             |sql: &CStr| sql.to_string_lossy().to_ascii_lowercase().contains("incremental_vacuum");
-        match self.has_keyword("PRAGMA") {
-            true => self.has_row || self.sql.is_some_and(is_incremental_vacuum),
-            // A blob's statement has no text, and no column.
-            false => self.has_row || self.sql.is_none(),
-        }
+        self.has_keyword("PRAGMA") && self.sql.is_some_and(has_name)
     }
 
     fn has_keyword(&self, keyword: &str) -> bool {
@@ -227,35 +214,27 @@ impl RunningWrite<'_> {
 
 /// These return rows with `RETURNING` or `PRAGMA count_changes`.
 const DML_KEYWORDS: [&str; 5] = ["INSERT", "UPDATE", "DELETE", "REPLACE", "WITH"];
-/// The oldest version whose `sqlite3_serialize` is known to fail after a failed read.
-const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 
 pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes several databases and \
     could commit in only some; use one transaction for each, or attach the others with mode=ro";
 pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
     PRAGMA or EXPLAIN, or a write that has rows left or got SQLITE_BUSY, is reset, where drivers \
     ignore a failure; first close that statement's cursor, and any writable blob";
-pub(super) const LATER_CURSOR_REASON: &str = "a cursor on PRAGMA journal_mode, or on a write that \
-    returns rows, would defer the commit of an unfinished write; first close that write's cursor, \
-    and any writable blob";
 const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \
     which can still fail; put the statement between BEGIN and COMMIT, or add autocommit_returning=1";
-pub(super) const EXCLUSIVE_LOCKING_REASON: &str =
+const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 pub(super) const NO_TRACE_REASON: &str = "this SQLite cannot trace statements, so a transaction \
     could read an old snapshot or end with no error; it was built with SQLITE_OMIT_TRACE, or its \
     connections have an unknown layout";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
 
-/// Returns whether `sql` is the statement of a `sqlite3_serialize` that ignores read errors.
-pub(super) fn is_unchecked_serialize(sql: &CStr) -> bool {
+/// Returns whether `sql` is the statement of a `sqlite3_serialize`.
+pub(super) fn is_serialize_statement(sql: &CStr) -> bool {
     let sql = sql.to_bytes();
-    sql.starts_with(b"PRAGMA \"")
-        && sql.ends_with(b"\".page_count")
-        // SAFETY: the function has no precondition.
-        && unsafe { (get_api().libversion_number)() } < CHECKED_SERIALIZE_VERSION_NUMBER
+    sql.starts_with(b"PRAGMA \"") && sql.ends_with(b"\".page_count")
 }
 
 /// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.
@@ -265,8 +244,7 @@ pub(super) fn is_exclusive_locking_compiled_in() -> bool {
     is_used(c"DEFAULT_LOCKING_MODE") && !is_used(c"DEFAULT_LOCKING_MODE=0")
 }
 
-/// Returns why a pragma is refused. This only gives an early, clear message: a write is checked
-/// again, by [`RawConnection::check_commit`] and by the session's lock state.
+/// Returns why a pragma is refused. SQLite reports to the main database each one that applies to it.
 pub(super) fn find_pragma_refusal(name: &CStr, value: &CStr) -> Option<&'static str> {
     let [name, value] = [name, value].map(|text| text.to_bytes().to_ascii_lowercase());
     match &name[..] {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use porthold_core::Error;
 use rusqlite::ffi::{
     ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL, SQLITE_IOERR_READ,
-    SQLITE_IOERR_WRITE, SQLITE_PERM,
+    SQLITE_IOERR_WRITE,
 };
 
 use super::api::get_api;
@@ -71,7 +71,6 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::EarlierCommit { code, .. } => *code,
         VfsError::IncompleteImage(_) | VfsError::UncommittedPages => SQLITE_IOERR_READ,
         VfsError::PendingRollback | VfsError::UnreportedRollback(_) => SQLITE_IOERR_WRITE,
-        VfsError::RefusedCommit(_) => SQLITE_PERM,
         VfsError::Refused(_) | VfsError::RefusedSync(_) | VfsError::Cluster(_) => code,
     };
     let reason = match error {

@@ -4,14 +4,22 @@
 //! afterwards, so the next transaction would inherit the lock, and its snapshot.
 //! See journal/bugs/sqlite/new-trace-callback-hides-rollback.md.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, CString, c_int};
 use std::mem::offset_of;
 use std::sync::OnceLock;
 
 use rusqlite::ffi::{sqlite3_module, sqlite3_value, sqlite3_vtab, sqlite3_vtab_cursor};
 
-use super::connection::RawConnection;
+use super::connection::{OwnedConnection, RawConnection};
 use super::private_state::TraceLayout;
+use crate::error::{VfsError, VfsResult};
+
+/// The name of each module, the columns of a table, and a row of it.
+const MODULES: [(&CStr, &str, &str); 3] = [
+    (c"rtree", "id, low, high", "NULL, 1, 2"),
+    (c"rtree_i32", "id, low, high", "NULL, 1, 2"),
+    (c"geopoly", "", "'[[0,0],[1,0],[1,1],[0,0]]'"),
+];
 
 /// Version 4 of `sqlite3_module`. The bindings of an older SQLite lack its last method.
 #[derive(Clone, Copy)]
@@ -29,10 +37,56 @@ struct WrappedModule {
     original_address: usize,
 }
 
+/// Refuses a SQLite whose R-trees keep a blob open in spite of [`wrap_rtree_modules`].
+pub(super) fn check_rtree_modules(layout: &TraceLayout) -> VfsResult<()> {
+    static LEAKING_MODULE: OnceLock<Option<&CStr>> = OnceLock::new();
+    let module = match LEAKING_MODULE.get() {
+        Some(module) => module,
+        None => {
+            let module = find_leaking_module(layout).map_err(|error| {
+                VfsError::Refused(format!("cannot test the R-tree modules: {error}"))
+            })?;
+            LEAKING_MODULE.get_or_init(|| module)
+        }
+    };
+    match module {
+        Some(name) => Err(VfsError::Refused(format!(
+            "the module {name:?} of this SQLite keeps a blob open, so a transaction could read an \
+             old snapshot; use another SQLite, or one that is built without that module"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Writes and reads a table of each module in a transaction of a scratch connection.
+fn find_leaking_module(layout: &TraceLayout) -> rusqlite::Result<Option<&'static CStr>> {
+    let owner = OwnedConnection::open_scratch()?;
+    let scratch = owner.0;
+    wrap_rtree_modules(scratch, layout);
+    scratch.query_rows(c"BEGIN", |_| {})?;
+    for (name, columns, row) in MODULES {
+        if layout.find_module_methods(scratch, name).is_none() {
+            continue;
+        }
+        let module = name.to_string_lossy();
+        for sql in [
+            format!("CREATE VIRTUAL TABLE probe_{module} USING {module}({columns})"),
+            format!("INSERT INTO probe_{module} VALUES ({row})"),
+            format!("SELECT * FROM probe_{module}"),
+        ] {
+            scratch.query_rows(&CString::new(sql).expect("the text has no NUL"), |_| {})?;
+            if scratch.has_open_blob() {
+                return Ok(Some(name));
+            }
+        }
+    }
+    Ok(None)
+}
+
 /// Applies to the R-trees that `connection` has not used yet.
 pub(super) fn wrap_rtree_modules(connection: RawConnection, layout: &TraceLayout) {
     static WRAPPERS: [OnceLock<Option<WrappedModule>>; 3] = [const { OnceLock::new() }; 3];
-    for (name, wrapper) in [c"rtree", c"rtree_i32", c"geopoly"].into_iter().zip(&WRAPPERS) {
+    for ((name, ..), wrapper) in MODULES.into_iter().zip(&WRAPPERS) {
         let Some(methods) = layout.find_module_methods(connection, name) else { continue };
         // SAFETY: this thread has the connection, and SQLite's own modules are static.
         unsafe {
@@ -56,11 +110,13 @@ impl WrappedModule {
         let original = unsafe {
             let length = match module.cast::<c_int>().read() {
                 3 => offset_of!(sqlite3_module, xShadowName) + size_of::<usize>(),
-                4 => offset_of!(sqlite3_module, xShadowName) + 2 * size_of::<usize>(),
+                4.. => offset_of!(sqlite3_module, xShadowName) + 2 * size_of::<usize>(),
                 _ => return None,
             };
             let mut original: Methods = std::mem::zeroed();
             (&raw mut original).cast::<u8>().copy_from(module.cast(), length);
+            // SQLite treats the methods of a later version as optional.
+            original.base.iVersion = original.base.iVersion.min(4);
             original
         };
         let sqlite3_module { xSavepoint: Some(_), xRelease: None, xRollbackTo: None, .. } =

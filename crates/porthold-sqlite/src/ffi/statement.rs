@@ -149,18 +149,32 @@ impl RawConnection {
 
     /// Runs `pragma`, which has no NUL, on `schema`, and discards its rows.
     pub fn run_pragma(self, schema: &CStr, pragma: &str) -> rusqlite::Result<()> {
-        self.run_on_schema("PRAGMA", schema, pragma)
+        self.run_on_schema("PRAGMA", schema, pragma, |_| {})
+    }
+
+    /// Returns the page size that SQLite last saw in `schema`. It takes no lock.
+    pub fn get_page_size(self, schema: &CStr) -> Option<i64> {
+        let mut page_size = None;
+        let read_row = |row: &Row| page_size = Some(row.get_integer(0));
+        self.run_on_schema("PRAGMA", schema, "page_size", read_row).ok()?;
+        page_size
     }
 
     /// Makes the open transaction lock `schema`. Many authorizers would deny a pragma.
     pub fn begin_read(self, schema: &CStr) -> rusqlite::Result<()> {
-        self.run_on_schema("SELECT 1 FROM", schema, "sqlite_schema LIMIT 0")
+        self.run_on_schema("SELECT 1 FROM", schema, "sqlite_schema LIMIT 0", |_| {})
     }
 
-    fn run_on_schema(self, prefix: &str, schema: &CStr, suffix: &str) -> rusqlite::Result<()> {
+    fn run_on_schema(
+        self,
+        prefix: &str,
+        schema: &CStr,
+        suffix: &str,
+        read_row: impl FnMut(&Row),
+    ) -> rusqlite::Result<()> {
         let name = schema.to_string_lossy().replace('"', "\"\"");
         let sql = CString::new(format!("{prefix} \"{name}\".{suffix}"));
-        self.query_rows(&sql.expect("the text has no NUL"), |_| {})
+        self.query_rows(&sql.expect("the text has no NUL"), read_row)
     }
 
     /// Compiles the first statement of `sql`, which has no NUL, and returns its bytecode, with that

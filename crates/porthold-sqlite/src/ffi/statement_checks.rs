@@ -8,7 +8,7 @@ use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::get_state_for_release;
 use super::open_file::OpenFile;
-use super::refusals::{DEFERRED_COMMIT_REASON, LATER_CURSOR_REASON, is_unchecked_serialize};
+use super::refusals::{DEFERRED_COMMIT_REASON, is_serialize_statement};
 use super::script::split_keyword;
 use super::statement::Instruction;
 use crate::error::{VfsError, VfsResult};
@@ -35,8 +35,6 @@ pub(super) struct StatementStart {
     /// Whether a virtual table is running it as the transaction ends.
     pub is_part_of_commit: bool,
     pub has_virtual_table_writes: bool,
-    /// Whether the autocommit write that took the write lock has returned a row, and is unfinished.
-    pub is_behind_row: bool,
 }
 
 impl StatementStart {
@@ -53,6 +51,15 @@ impl StatementStart {
         let get_sql =
             || unsafe { borrow_text((get_api().sql)(self.statement)) }.unwrap_or_default();
         let Some(state) = get_state() else { return Ok(()) };
+        // This statement is checked below, and the block resumes at its end. One with rows,
+        // or another such pragma, would return to the application before that.
+        if state.write_block.is_some()
+            // SAFETY: guaranteed by the caller.
+            && unsafe { (get_api().column_count)(self.statement) } == 0
+            && split_keyword(get_sql().to_bytes()).0 != "PRAGMA"
+        {
+            state.suspend_write_block();
+        }
         if let Some(error) = state.find_unreported_rollback()
             && (self.may_use_database || split_keyword(get_sql().to_bytes()).0 == "PRAGMA")
         {
@@ -69,64 +76,56 @@ impl StatementStart {
         }
         let (connection, is_locked) =
             (state.get_connection(), state.session.get_snapshot_lsn().is_some());
-        if state.has_attached_exclusive_lock
-            && ["COMMIT", "END", "RELEASE"]
-                .contains(&split_keyword(get_sql().to_bytes()).0.as_str())
-        {
-            connection.check_before_commit(file)?;
-        }
         // The last transaction ended in `sqlite3_reset`, after its last event, or the release failed.
         state.has_inherited_lock |=
             is_locked && self.is_outermost_autocommit && self.is_only_statement;
-        let is_behind_returning =
-            self.is_behind_row && state.session.options.allows_autocommit_returning;
         let may_serialize = is_locked && state.may_serialize;
-        let may_be_unchecked_flush = state.has_attached_exclusive_lock && self.is_part_of_commit;
         // Any other write is checked as it takes the write lock.
         let may_share_write_lock = state.session.has_write_lock()
+            && !state.session.options.allows_autocommit_returning
             && !self.is_only_statement
             && !self.is_part_of_commit
             && (self.is_outermost_autocommit || state.may_suspend_write);
+        // A statement that takes the shared lock gets this error there.
+        let must_report_failure = state.has_unreported_failure()
+            && self.is_outermost_autocommit
+            && !self.is_part_of_commit;
         if is_locked
-            && (state.has_inherited_lock
+            && (must_report_failure
+                || state.has_inherited_lock
                 || state.has_uncommitted_pages()
                 || state.session.store.compute().is_stopped())
             && connection.may_open_transaction(file, get_sql(), false)
             && let Some(state) = get_state()
         {
             state.session.store.check_running()?;
+            if must_report_failure {
+                state.check_earlier_commit()?;
+            }
             if state.has_uncommitted_pages() {
                 return Err(VfsError::UncommittedPages);
             }
             state.session.check_snapshot_is_current()?;
             state.has_inherited_lock = false;
         }
-        // A full-text index can make the first change as the commit flushes it, after the check above.
-        // The refusal of that write fails the commit, before any file's phase one.
-        if may_be_unchecked_flush
-            && let Err(error) = connection.check_other_databases(file)
-            && connection.may_open_transaction(file, get_sql(), true)
-        {
-            return Err(error);
-        }
-        // A write that is nested in the lock's owner commits with it. An index would drop its pending
-        // terms after a refusal, and they belong to the owner's rows.
+        // A nested write commits with the lock's owner, unless that is suspended. An index would
+        // drop its pending terms after the refusal of its flush.
         let is_independent_write = || {
             self.is_outermost_autocommit
-                || (self.is_behind_row || connection.has_busy_write())
-                    && !(self.has_virtual_table_writes && connection.may_be_index_flush(get_sql()))
+                || !self.has_virtual_table_writes
+                    && (connection.has_busy_write() || connection.is_incremental_vacuum_running())
         };
-        if may_share_write_lock && is_independent_write() && connection.is_commit_deferred() {
-            if connection.may_open_transaction(file, get_sql(), true) {
-                return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
-            } else if is_behind_returning && connection.is_write_with_rows(get_sql()) {
-                return Err(VfsError::Refused(LATER_CURSOR_REASON.into()));
-            }
+        if may_share_write_lock
+            && is_independent_write()
+            && connection.is_commit_deferred()
+            && connection.may_open_transaction(file, get_sql(), true)
+        {
+            return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
         }
-        match may_serialize && is_unchecked_serialize(get_sql()) {
-            true => get_state().map_or(Ok(()), OpenFile::preload_image),
-            false => Ok(()),
+        if may_serialize && is_serialize_statement(get_sql()) {
+            return get_state().map_or(Ok(()), OpenFile::prepare_image);
         }
+        Ok(())
     }
 }
 
@@ -147,6 +146,35 @@ pub(super) unsafe fn record_reported_error(file: *mut sqlite3_file) {
     }
 }
 
+/// Resumes the file's write block after a statement, unless that `will_run_again` with no start event.
+///
+/// # Safety
+///
+/// As for [`record_reported_error`].
+#[inline]
+pub(super) unsafe fn update_write_block(file: *mut sqlite3_file, will_run_again: bool) {
+    // SAFETY: guaranteed by the caller.
+    let Some(state) = (unsafe { get_checked_state(file) }) else { return };
+    let Some(block) = &mut state.write_block else { return };
+    if will_run_again {
+        block.suspend();
+    } else {
+        block.resume();
+    }
+}
+
+/// Returns whether the file has the write lock, and promises that a write is durable when it succeeds.
+///
+/// # Safety
+///
+/// As for [`record_reported_error`].
+pub(super) unsafe fn must_commit_at_once(file: *mut sqlite3_file) -> bool {
+    // SAFETY: guaranteed by the caller.
+    unsafe { get_checked_state(file) }.is_some_and(|state| {
+        state.session.has_write_lock() && !state.session.options.allows_autocommit_returning
+    })
+}
+
 /// Makes SQLite release a lock that it has kept past the end of its transaction.
 ///
 /// # Safety
@@ -159,34 +187,16 @@ pub(super) unsafe fn release_unused_lock(file: *mut sqlite3_file) {
     if state.session.get_snapshot_lsn().is_none() {
         return;
     }
-    let (connection, may_be_exclusive) = (state.get_connection(), state.may_inherit_locking_mode);
+    let connection = state.get_connection();
     let Some(schema) = connection.find_schema(file) else { return };
     // SAFETY: see `RawConnection::new`. Only a backup writes with no statement.
     if unsafe { (get_api().txn_state)(connection.as_ptr(), schema.as_ptr()) } == SQLITE_TXN_WRITE {
         return;
     }
-    if may_be_exclusive {
-        // The connection's default stays, so the next lock is refused. So is this one, after a failure.
-        let _ = connection.run_pragma(schema, "locking_mode=NORMAL");
-    }
     connection.release_leaked_lock(schema);
 }
 
 impl RawConnection {
-    /// Returns whether `sql` writes any database and returns rows. While it is at one, no other
-    /// write commits as it ends.
-    #[cold]
-    fn is_write_with_rows(self, sql: &CStr) -> bool {
-        self.list_instructions(sql.to_bytes()).is_ok_and(|(instructions, _)| {
-            instructions.iter().any(|instruction| instruction.opcode == "ResultRow")
-                && instructions.iter().any(
-                    |Instruction { opcode, operands: [_, mode, ..], .. }| {
-                        opcode == "Transaction" && *mode != 0
-                    },
-                )
-        })
-    }
-
     /// Returns whether `sql` may use `file`, or with `is_write`, may write it.
     #[cold]
     fn may_open_transaction(self, file: *mut sqlite3_file, sql: &CStr, is_write: bool) -> bool {

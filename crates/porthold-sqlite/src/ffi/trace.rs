@@ -6,24 +6,26 @@
 //! See journal/design/sqlite-statement-trace.md.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::rc::Rc;
 
 use porthold_core::Lsn;
 use rusqlite::ffi::{
-    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_PERM, SQLITE_READONLY,
-    SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW, SQLITE_TRACE_STMT,
-    sqlite3_file, sqlite3_stmt,
+    SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_OK, SQLITE_PERM,
+    SQLITE_READONLY, SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW,
+    SQLITE_TRACE_STMT, sqlite3_file, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::find_file;
 use super::fork::is_forked;
-use super::private_state::{Flag, Trace, TraceLayout, replace_integer};
+use super::private_state::{Flag, Trace, TraceLayout};
 use super::report::report_error;
-use super::script::split_keyword;
-use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
+use super::statement_checks::{
+    StatementStart, must_commit_at_once, record_reported_error, release_unused_lock,
+    update_write_block,
+};
 use crate::error::VfsError;
 
 const OBSERVED_EVENTS: c_uint = SQLITE_TRACE_STMT | SQLITE_TRACE_PROFILE | SQLITE_TRACE_CLOSE;
@@ -47,24 +49,8 @@ pub(super) struct Tracer {
     /// Whether the running statements are the library's own.
     is_suspended: Cell<bool>,
     refusal: Cell<Option<Refusal>>,
-    pending_commit: Cell<Option<PendingCommit>>,
-    /// Whether the tracer has set `query_only` for `pending_commit`. SQLite then refuses each write that
-    /// has no start event: a blob's, and any after the application has replaced the callback.
-    is_blocking_writes: Cell<bool>,
-    /// Whether it has ever done so. A statement that was compiled meanwhile can hold that value.
-    has_blocked_writes: Cell<bool>,
-    /// A read of `PRAGMA query_only` that has started since then, and has not reached its row.
-    query_only_read: Cell<Option<*mut sqlite3_stmt>>,
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
-}
-
-/// An autocommit write that has a file's write lock, and can return to the application before its commit.
-#[derive(Clone, Copy)]
-struct PendingCommit {
-    statement: *mut sqlite3_stmt,
-    file: *mut sqlite3_file,
-    has_returned_row: bool,
 }
 
 /// A statement that failed a check as it started.
@@ -109,10 +95,6 @@ impl TraceRegistration {
                 application_trace: Cell::new(layout.get_trace(connection)),
                 is_suspended: Cell::new(false),
                 refusal: Cell::new(None),
-                pending_commit: Cell::new(None),
-                is_blocking_writes: Cell::new(false),
-                has_blocked_writes: Cell::new(false),
-                query_only_read: Cell::new(None),
                 committed_statements: RefCell::default(),
             })
         });
@@ -143,20 +125,20 @@ impl Tracer {
         self.layout.is_compiling(self.connection)
     }
 
+    pub fn get_query_only_flag(&self) -> Flag {
+        self.layout.query_only
+    }
+
     /// Does nothing if the callback is installed.
     #[inline]
     pub fn install_callback(self: &Rc<Self>) {
         let current = self.layout.get_trace(self.connection);
-        let needs_rows =
-            self.pending_commit.get().is_some() || self.query_only_read.get().is_some();
-        let row_event = if needs_rows { SQLITE_TRACE_ROW } else { 0 };
-        let observed_events = OBSERVED_EVENTS | row_event;
         if !self.owns_trace(current) {
             self.application_trace.set(current);
             // These may have ended unobserved.
             self.committed_statements.borrow_mut().clear();
         } else if current.mask & !LEGACY_PROFILE
-            == observed_events | self.application_trace.get().mask & SQLITE_TRACE_ROW
+            == OBSERVED_EVENTS | self.application_trace.get().mask & SQLITE_TRACE_ROW
         {
             return;
         }
@@ -165,7 +147,7 @@ impl Tracer {
         if current.mask == 0 && !application.callback.is_null() {
             return;
         }
-        let events = application.mask & !(LEGACY_TRACE | LEGACY_PROFILE) | observed_events;
+        let events = application.mask & !(LEGACY_TRACE | LEGACY_PROFILE) | OBSERVED_EVENTS;
         let trace = Trace {
             mask: events | current.mask & LEGACY_PROFILE,
             callback: CALLBACK as *const c_void,
@@ -214,101 +196,6 @@ impl Tracer {
         }
     }
 
-    /// Records that `statement` has taken the write lock of `file`, and returns rows before its commit.
-    pub fn begin_pending_commit(
-        self: &Rc<Self>,
-        file: *mut sqlite3_file,
-        statement: *mut sqlite3_stmt,
-    ) {
-        self.pending_commit.set(Some(PendingCommit { statement, file, has_returned_row: false }));
-        self.install_callback();
-    }
-
-    /// Records that `file` has released its write lock. Returns whether a virtual table may have been
-    /// unable to write its part of the commit.
-    pub fn end_pending_commit(&self, file: *mut sqlite3_file) -> bool {
-        if self.pending_commit.get().is_none_or(|commit| commit.file != file) {
-            return false;
-        }
-        let was_blocked = self.is_blocking_writes.get() && self.is_replaced();
-        self.pending_commit.set(None);
-        self.unblock_writes();
-        was_blocked
-    }
-
-    /// Returns whether the write of the pending commit has returned a row, and is unfinished.
-    #[inline]
-    fn is_behind_row(&self) -> bool {
-        self.pending_commit.get().is_some_and(|commit| commit.has_returned_row)
-    }
-
-    /// Like [`Self::is_behind_row`], but false for the library's own statements.
-    pub fn is_application_behind_row(&self) -> bool {
-        self.is_behind_row() && !self.is_suspended.get()
-    }
-
-    /// Blocks writes, if control is returning to the application ahead of a pending commit.
-    #[inline]
-    fn update_write_block(&self) {
-        let Self { connection, layout, .. } = *self;
-        if !self.is_behind_row() {
-            return;
-        }
-        if !connection.is_autocommit() || layout.is_ending_transaction(connection) {
-            self.unblock_writes();
-        } else if !layout.query_only.is_set(connection) {
-            layout.query_only.set_bit(connection);
-            self.is_blocking_writes.set(true);
-            self.has_blocked_writes.set(true);
-        }
-    }
-
-    /// Restores the application's own value, until the next event.
-    pub fn restore_query_only(self: &Rc<Self>) {
-        if self.is_blocking_writes.get() {
-            self.install_callback();
-            self.unblock_writes();
-        }
-    }
-
-    /// SQLite applies this pragma as it compiles it, and tells only the file of the pragma's schema.
-    /// If that is another file, [`Self::unblock_writes`] has just cleared the application's value.
-    #[cold]
-    fn repeat_query_only_pragma(&self, sql: &CStr) {
-        if split_keyword(sql.to_bytes()).0 == "PRAGMA"
-            && sql.to_string_lossy().to_ascii_lowercase().contains("query_only")
-            && self.connection.list_instructions(sql.to_bytes()).is_err()
-        {
-            self.layout.query_only.set_bit(self.connection);
-        }
-    }
-
-    #[inline]
-    fn unblock_writes(&self) {
-        if self.is_blocking_writes.take() {
-            self.layout.query_only.clear_bit(self.connection);
-        }
-    }
-
-    fn handle_row(&self, statement: *mut sqlite3_stmt) {
-        if self.query_only_read.get() == Some(statement) {
-            self.query_only_read.set(None);
-            if !self.layout.query_only.is_set(self.connection) {
-                // SAFETY: the statement is that of a row event.
-                unsafe { correct_query_only_row(statement) };
-            }
-        }
-        if let Some(mut commit) = self.pending_commit.get() {
-            commit.has_returned_row |= commit.statement == statement;
-            self.pending_commit.set(Some(commit));
-            self.update_write_block();
-            if self.is_blocking_writes.get() && commit.statement != statement {
-                // SAFETY: the statement is that of a row event.
-                unsafe { correct_query_only_row(statement) };
-            }
-        }
-    }
-
     /// The list is not borrowed between two items.
     fn list_files(&self) -> impl Iterator<Item = *mut sqlite3_file> {
         (0..).map_while(|index| self.files.borrow().get(index).copied())
@@ -317,8 +204,8 @@ impl Tracer {
     /// # Safety
     ///
     /// The arguments are those of a `SQLITE_TRACE_STMT` event.
-    unsafe fn handle_start(self: &Rc<Self>, statement: *mut sqlite3_stmt, text: *const c_char) {
-        let Self { connection, layout, .. } = **self;
+    unsafe fn handle_start(&self, statement: *mut sqlite3_stmt, text: *const c_char) {
+        let Self { connection, layout, .. } = *self;
         // SAFETY: guaranteed by the caller.
         let sql = unsafe { (get_api().sql)(statement) };
         // A run that began before the callback was installed has had no event at its end.
@@ -329,16 +216,6 @@ impl Tracer {
         });
         // The events of a trigger and of a nested statement have another text.
         let is_outermost = text == sql;
-        if self.is_blocking_writes.get() {
-            self.unblock_writes();
-            // SAFETY: the text lives as long as the statement.
-            self.repeat_query_only_pragma(unsafe { borrow_text(sql) }.unwrap_or_default());
-        }
-        // SAFETY: guaranteed by the caller.
-        if self.has_blocked_writes.get() && unsafe { is_query_only_read(statement) } {
-            self.query_only_read.set(Some(statement));
-            self.install_callback();
-        }
         let start = StatementStart {
             statement,
             may_use_database: layout.has_running_reader(connection),
@@ -346,7 +223,6 @@ impl Tracer {
             is_only_statement: layout.count_running_statements(connection) == 1,
             is_part_of_commit: layout.is_ending_transaction(connection),
             has_virtual_table_writes: layout.has_virtual_table_writes(connection),
-            is_behind_row: self.is_behind_row(),
         };
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
@@ -412,6 +288,28 @@ impl Tracer {
         }
     }
 
+    /// Ends an autocommit write that has a file's write lock, and got `code` from an attached database.
+    /// Other writes would join its transaction with no lock call. Its retry starts anew, as in SQLite 3.55.
+    ///
+    /// # Safety
+    ///
+    /// As for [`Self::handle_end`].
+    #[cold]
+    unsafe fn end_busy_write(&self, statement: *mut sqlite3_stmt, code: c_int) {
+        let api = get_api();
+        // SAFETY: as in `handle_start`. The statement is not executing during this event.
+        unsafe {
+            if self.connection.is_autocommit()
+                && (api.stmt_busy)(statement) != 0
+                && (api.stmt_readonly)(statement) == 0
+                && self.list_files().any(|file| must_commit_at_once(file))
+            {
+                (api.reset)(statement);
+                self.layout.replace_result_code(statement, SQLITE_OK, code);
+            }
+        }
+    }
+
     /// # Safety
     ///
     /// `statement` is that of a `SQLITE_TRACE_PROFILE` event. It has halted, or is about to be reset.
@@ -428,16 +326,12 @@ impl Tracer {
                 self.refusal.set(None);
                 self.complete_refusal(refusal);
             }
-            if let Some(commit) = self.pending_commit.get()
-                && commit.statement == statement
-            {
-                self.pending_commit.set(Some(PendingCommit { has_returned_row: false, ..commit }));
-                self.unblock_writes();
+            let code = layout.get_result_code(statement);
+            if code & 0xff == SQLITE_BUSY {
+                self.end_busy_write(statement, code);
             }
-            // After `SQLITE_SCHEMA`, the statement runs again with no start event.
-            if layout.get_result_code(statement) != SQLITE_SCHEMA {
-                self.update_write_block();
-            }
+            let will_run_again = code == SQLITE_SCHEMA;
+            self.list_files().for_each(|file| update_write_block(file, will_run_again));
             if let Some((_, token)) = commit
                 && layout.replace_result_code(statement, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC)
             {
@@ -479,35 +373,6 @@ impl Drop for Tracer {
     }
 }
 
-/// Makes a read of `PRAGMA query_only` return 0. SQLite has compiled the tracer's value into it, unless
-/// the pragma's schema is a Porthold file.
-///
-/// # Safety
-///
-/// `statement` is at a row, and this thread has its connection.
-#[cold]
-unsafe fn correct_query_only_row(statement: *mut sqlite3_stmt) {
-    // SAFETY: guaranteed by the caller.
-    unsafe {
-        if is_query_only_read(statement) {
-            replace_integer((get_api().column_value)(statement, 0), 1, 0);
-        }
-    }
-}
-
-/// # Safety
-///
-/// `statement` is prepared, and this thread has its connection.
-unsafe fn is_query_only_read(statement: *mut sqlite3_stmt) -> bool {
-    let api = get_api();
-    // SAFETY: guaranteed by the caller.
-    unsafe {
-        borrow_text((api.sql)(statement))
-            .is_some_and(|sql| split_keyword(sql.to_bytes()).0 == "PRAGMA")
-            && borrow_text((api.column_name)(statement, 0)) == Some(c"query_only")
-    }
-}
-
 pub(super) fn create_late_interrupt_error(token: Lsn) -> porthold_core::Error {
     let text = format!("the statement was cancelled too late, and committed with token={token}");
     porthold_core::Error::Unknown(text)
@@ -534,7 +399,6 @@ unsafe extern "C" fn receive_event(
             _ if is_forked() => {}
             SQLITE_TRACE_STMT => tracer.handle_start(subject.cast(), detail.cast()),
             SQLITE_TRACE_PROFILE => tracer.handle_end(subject.cast()),
-            SQLITE_TRACE_ROW => tracer.handle_row(subject.cast()),
             _ => {}
         });
     }

@@ -2,6 +2,7 @@
 
 import _sqlite3
 import ctypes
+import json
 import os
 import random
 import shutil
@@ -24,6 +25,13 @@ def load_extension():
     host.sqlite3_open(b":memory:", ctypes.byref(handle))
     host.sqlite3_enable_load_extension(handle, 1)
     assert host.sqlite3_load_extension(handle, LIBRARY.encode(), None, None) == 0
+
+
+def find_sqlite_source():
+    """Returns the directory of sqlite3.c in the libsqlite3-sys crate."""
+    metadata = json.loads(subprocess.check_output(["cargo", "metadata", "--format-version", "1"]))
+    package = next(item for item in metadata["packages"] if item["name"] == "libsqlite3-sys")
+    return Path(package["manifest_path"]).parent / "sqlite3"
 
 
 def query_value(connection, sql, *parameters):

@@ -74,19 +74,19 @@ class ExtensionTest(unittest.TestCase):
         self.assertEqual(self.run_shell(":memory:", script), "")
         self.assertEqual(query_value(self.connect("replica"), "SELECT x FROM t"), 42)
 
-    def test_allowed_attach_is_refused_only_with_exclusive_locking(self):
-        self.connect("primary").execute("CREATE TABLE t AS SELECT 42 AS x")
-        script = f"ATTACH '{self.get_uri('replica&allow_attach=1')}' AS bank;\nSELECT x FROM t;"
-        self.assertEqual(self.run_shell(":memory:", script), "42")
-        output = self.run_shell(":memory:", f"PRAGMA locking_mode=EXCLUSIVE;\n{script}")
-        self.assertIn("locking_mode=EXCLUSIVE would keep one snapshot", output)
+    def test_allow_attach_is_refused_and_a_fixed_lsn_is_attached(self):
+        primary = self.connect("primary")
+        primary.execute("CREATE TABLE t AS SELECT 42 AS x")
+        script = "ATTACH '{}' AS bank;\nSELECT x FROM t;"
+        output = self.run_shell(":memory:", script.format(self.get_uri("replica&allow_attach=1")))
+        self.assertRegex(output, "allow_attach=1 is not supported; .* lsn=TOKEN")
         self.assertIn("no such table: t", output)
+        uri = self.get_uri(f"replica&lsn={query_value(primary, 'SELECT porthold_token()')}")
+        self.assertEqual(self.run_shell(":memory:", script.format(uri)), "42")
 
     def run_compiled_host(self, source_name, option):
         """Compiles a C program with a SQLite that has `option`, and runs it on a replica's URI."""
-        metadata = json.loads(subprocess.check_output(["cargo", "metadata", "--format-version", "1"]))
-        package = next(item for item in metadata["packages"] if item["name"] == "libsqlite3-sys")
-        source_directory = Path(package["manifest_path"]).parent / "sqlite3"
+        source_directory = fixture.find_sqlite_source()
         host = self.scratch_directory / "host"
         subprocess.check_call([
             "cc", f"-D{option}", "-I", source_directory, "-o", host,

@@ -144,6 +144,76 @@ fn full_cluster_fails_the_transaction() {
 }
 
 #[test]
+fn export_without_an_lsn_ignores_the_snapshot_of_a_cursor_or_a_transaction() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let writer = primary.create_accounts(10);
+    let connection = primary.connect();
+    let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
+    let mut cursor = statement.query([]).unwrap();
+    cursor.next().unwrap();
+    for (sql, call, expected_total) in [
+        ("", "porthold_export(?)", 1_001),
+        ("BEGIN", "porthold_export(?)", 1_002),
+        ("", "porthold_export(?, porthold_token())", 1_000),
+    ] {
+        connection.execute_batch(sql).unwrap();
+        writer.execute_batch(DEPOSIT).unwrap();
+        let path = directory.path().join(expected_total.to_string());
+        call_function(&connection, call, &path).unwrap();
+        assert_eq!(get_total(&Connection::open(path).unwrap()), expected_total);
+    }
+}
+
+#[allow(unsafe_code)]
+fn serialize_database(connection: &Connection) -> Option<Vec<u8>> {
+    let mut length = 0;
+    // SAFETY: the connection is open, and the image is copied before it is freed.
+    unsafe {
+        let image =
+            rusqlite::ffi::sqlite3_serialize(connection.handle(), c"main".as_ptr(), &mut length, 0);
+        if image.is_null() {
+            return None;
+        }
+        let bytes = std::slice::from_raw_parts(image, length as usize).to_vec();
+        rusqlite::ffi::sqlite3_free(image.cast());
+        Some(bytes)
+    }
+}
+
+#[test]
+fn serialize_returns_no_image_with_an_old_page_size() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let writer = primary.create_accounts(100);
+    let connection = primary.try_connect("&timeout_ms=2000").unwrap();
+    for (page_size, times_out) in [(8192, false), (16384, true)] {
+        assert_eq!(get_total(&connection), 10_000);
+        let vacuum = format!("PRAGMA page_size={page_size}; VACUUM");
+        if times_out {
+            primary.log.gates().append.requests.hold_if(is_commit);
+            assert_fails(&connection, &vacuum, rusqlite::ffi::SQLITE_IOERR_FSYNC);
+            primary.log.gates().append.requests.open();
+            // A write transaction waits for the outcome.
+            writer.execute_batch("BEGIN IMMEDIATE; COMMIT").unwrap();
+        } else {
+            writer.execute_batch(&vacuum).unwrap();
+        }
+        let path = directory.path().join(page_size.to_string());
+        call_function(&writer, "porthold_export(?)", &path).unwrap();
+        let expected = std::fs::read(path).unwrap();
+        let image = serialize_database(&connection).unwrap_or_else(|| {
+            assert_last_error("page_size has changed");
+            serialize_database(&connection).unwrap()
+        });
+        assert_eq!(image.len(), expected.len(), "times_out={times_out}");
+        assert!(image == expected);
+    }
+}
+
+#[test]
 fn export_refuses_a_path_with_a_leftover_journal() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("export.db");

@@ -6,6 +6,7 @@ use porthold_embed::{BlockingCompute, Compute, ComputeConfig};
 use porthold_memory::{MemoryLog, MemoryPages};
 use porthold_sqlite::Database;
 use rusqlite::Connection;
+use rusqlite::functions::FunctionFlags;
 use rusqlite::types::FromSql;
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -116,6 +117,19 @@ pub fn unwrap_rtree(connection: &Connection) {
     local.execute_batch("CREATE VIRTUAL TABLE places USING rtree(id, low, high)").unwrap();
     // SAFETY: both tables are connected, and the module is static.
     unsafe { (*get_table(connection)).pModule = (*get_table(&local)).pModule };
+}
+
+/// Defines `run_sql(sql)`, which runs nested statements and returns their result code.
+#[allow(unsafe_code)]
+pub fn create_sql_runner(connection: &Connection) {
+    connection
+        .create_scalar_function("run_sql", 1, FunctionFlags::empty(), |context| {
+            // SAFETY: the reference stays on this thread.
+            let connection = unsafe { context.get_connection() }?;
+            let result = connection.execute_batch(&context.get::<String>(0)?);
+            Ok(result.err().and_then(|error| error.sqlite_extended_error_code()).unwrap_or(0))
+        })
+        .unwrap();
 }
 
 /// Tells the appends of a SQLite commit, which rewrites the superblock, from the compute's own.

@@ -1,5 +1,6 @@
 //! The VFS and the writer queue, on in-memory services.
 
+mod commit_timing;
 mod differential;
 mod files;
 mod fixture;

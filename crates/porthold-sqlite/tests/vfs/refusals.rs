@@ -7,19 +7,8 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::fixture::*;
 
-/// Returns an in-memory connection with the database attached, so that pragmas bypass its VFS.
-fn attach_database(node: &Node) -> Connection {
-    let connection = Connection::open_in_memory().unwrap();
-    connection.execute("ATTACH ? AS bank", [get_attachable_uri(node)]).unwrap();
-    connection
-}
-
-fn get_attachable_uri(node: &Node) -> String {
-    format!("{}&allow_attach=1", node.database.get_uri())
-}
-
 #[test]
-fn refuses_attach_by_default() {
+fn refuses_attach_without_a_fixed_lsn() {
     let clusters = [Cluster::new(), Cluster::new()];
     let [primary, other] = clusters.each_ref().map(Cluster::start_primary);
     let _writer = primary.create_accounts(10);
@@ -34,6 +23,17 @@ fn refuses_attach_by_default() {
             assert_fails(&connection, "SELECT * FROM accounts", SQLITE_ERROR);
         }
     }
+}
+
+#[test]
+fn refuses_allow_attach_with_a_remedy() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let uri = format!("{}&allow_attach=1", primary.database.get_uri());
+    let remedy = "allow_attach=1 is not supported; remove it, and open this database as main";
+    assert_contains(Connection::open(&uri).unwrap_err(), remedy);
+    Connection::open_in_memory().unwrap().execute("ATTACH ? AS bank", [uri]).unwrap_err();
+    assert_last_error(remedy);
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn refuses_to_attach_without_locking() {
     let primary = cluster.start_primary();
     let (_writer, connection) = (primary.create_accounts(1), Connection::open_in_memory().unwrap());
     for parameter in ["nolock=1", "nolock=on", "immutable=1", "immutable=2"] {
-        let uri = format!("{}&{parameter}", get_attachable_uri(&primary));
+        let uri = format!("{}&{parameter}", primary.database.get_uri());
         connection.execute("ATTACH ? AS bank", [uri]).unwrap_err();
         assert_last_error(parameter);
     }
@@ -97,98 +97,45 @@ fn refuses_unsafe_pragmas_with_a_reason() {
 }
 
 #[test]
-fn refuses_a_commit_with_an_inherited_journal_mode_off() {
+fn inherits_no_unsafe_mode_from_an_attached_file() {
     let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (reader, connection) = (primary.create_accounts(10), attach_database(&primary));
-    query_value::<String>(&connection, "PRAGMA journal_mode=OFF");
-    assert_eq!(query_value::<String>(&connection, "PRAGMA bank.journal_mode"), "off");
-    let sql = format!("SAVEPOINT a; {DEPOSIT}; ROLLBACK TO a; RELEASE a");
-    assert_fails(&connection, &sql, SQLITE_PERM);
-    assert_last_error("journal_mode=OFF");
-    assert_eq!([get_total(&reader), get_total(&connection)], [1_000; 2]);
-}
-
-#[test]
-fn refuses_to_attach_with_inherited_exclusive_locking() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let _writer = primary.create_accounts(10);
     let directory = tempfile::tempdir().unwrap();
-    for path in [":memory:".into(), directory.path().join("local.db")] {
-        let connection = Connection::open(path).unwrap();
-        query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
-        let sql = format!("ATTACH '{}' AS bank", get_attachable_uri(&primary));
-        assert_fails(&connection, &sql, SQLITE_PERM);
-        assert_last_error("locking_mode=EXCLUSIVE");
-        query_value::<String>(&connection, "PRAGMA locking_mode=NORMAL");
-        connection.execute_batch(&sql).unwrap();
-        assert_eq!(get_total(&connection), 1_000);
-    }
-}
-
-#[test]
-fn refuses_a_read_after_an_attached_database_inherits_exclusive_locking() {
-    let cluster = Cluster::new();
     let primary = cluster.start_primary();
-    let (writer, connection) = (primary.create_accounts(10), attach_database(&primary));
-    assert_eq!(get_total(&connection), 1_000);
-    query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
-    for _ in 0..2 {
-        assert_fails(&connection, "SELECT sum(balance) FROM accounts", SQLITE_PERM);
-        assert_last_error("locking_mode=EXCLUSIVE");
+    let writer = primary.create_accounts(10);
+    let connection = connect_with_local_file(&primary, &directory.path().join("local"));
+    for (pragma, expected_total) in [("journal_mode=OFF", 1_001), ("locking_mode=EXCLUSIVE", 1_002)]
+    {
+        assert_fails(&connection, &format!("PRAGMA {pragma}"), SQLITE_ERROR);
+        for schema in ["other", "temp"] {
+            query_value::<String>(&connection, &format!("PRAGMA {schema}.{pragma}"));
+        }
+        connection
+            .execute_batch(&format!("SAVEPOINT a; {DEPOSIT}; ROLLBACK TO a; RELEASE a"))
+            .unwrap();
         writer.execute_batch(DEPOSIT).unwrap();
+        assert_eq!([get_total(&writer), get_total(&connection)], [expected_total; 2]);
     }
-    query_value::<String>(&connection, "PRAGMA locking_mode=NORMAL");
-    assert_eq!(get_total(&connection), 1_002);
-    // The main database alone may be exclusive.
-    query_value::<String>(&connection, "PRAGMA main.locking_mode=EXCLUSIVE");
-    for expected in [1_003, 1_004] {
-        writer.execute_batch(DEPOSIT).unwrap();
-        assert_eq!(get_total(&connection), expected);
-    }
-}
-
-#[test]
-fn inherited_exclusive_locking_leaves_no_reader_stale() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (reader, connection) = (primary.create_accounts(10), attach_database(&primary));
-    // Set under the lock, after the VFS has checked the mode.
-    connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
-    query_value::<String>(&connection, "PRAGMA locking_mode=EXCLUSIVE");
-    connection.execute_batch("COMMIT").unwrap();
-    assert_eq!(get_total(&reader), 1_001);
-    assert_fails(&connection, DEPOSIT, SQLITE_PERM);
-    assert_last_error("locking_mode=EXCLUSIVE");
-    reader.execute_batch(DEPOSIT).unwrap();
-    assert_eq!(get_total(&reader), 1_002);
 }
 
 #[test]
 fn refuses_a_transaction_over_two_databases() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("local.db");
-    let clusters = [Cluster::new(), Cluster::new()];
-    let [primary, other] = clusters.each_ref().map(Cluster::start_primary);
-    let (_, local) = (primary.create_accounts(2), Connection::open(&path).unwrap());
-    for connection in [&local, &other.connect()] {
-        connection.execute_batch("CREATE TABLE notes (text)").unwrap();
-    }
-    let [uri, other_uri] = [&primary, &other].map(get_attachable_uri);
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    primary.create_accounts(2);
+    Connection::open(&path).unwrap().execute_batch("CREATE TABLE notes (text)").unwrap();
     let path = path.to_str().unwrap();
-    for [main, attached] in [[&*uri, path], [path, &uri], [&uri, &other_uri]] {
-        // With `MEMORY`, SQLite commits one file after the other without a super-journal.
-        for journal_mode in ["DELETE", "MEMORY"] {
-            let connection = Connection::open(main).unwrap();
-            connection.execute("ATTACH ? AS other", [attached]).unwrap();
-            query_value::<String>(&connection, &format!("PRAGMA journal_mode={journal_mode}"));
-            let sql = format!("BEGIN; {DEPOSIT}; INSERT INTO notes VALUES (1); COMMIT");
-            assert_fails(&connection, &sql, SQLITE_PERM);
-            assert_last_error("several databases");
-            assert_eq!(get_total(&connection), 200);
-            assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
-        }
+    // With `MEMORY`, SQLite commits one file after the other without a super-journal.
+    for journal_mode in ["DELETE", "MEMORY"] {
+        let connection = primary.connect();
+        connection.execute("ATTACH ? AS other", [path]).unwrap();
+        query_value::<String>(&connection, &format!("PRAGMA journal_mode={journal_mode}"));
+        let sql = format!("BEGIN; {DEPOSIT}; INSERT INTO notes VALUES (1); COMMIT");
+        assert_fails(&connection, &sql, SQLITE_PERM);
+        assert_last_error("several databases");
+        assert_eq!(get_total(&connection), 200);
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
     }
 
     let connection = primary.connect();
@@ -201,16 +148,15 @@ fn refuses_a_transaction_over_two_databases() {
 }
 
 #[test]
-fn refused_transaction_commits_nothing_in_an_earlier_wal_file() {
+fn refused_transaction_commits_nothing_in_an_attached_wal_file() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
     let reader = primary.create_accounts(100);
     let directory = tempfile::tempdir().unwrap();
-    let connection = Connection::open(directory.path().join("local.db")).unwrap();
-    connection.execute_batch("PRAGMA journal_mode=WAL; CREATE TABLE notes (text)").unwrap();
-    connection.execute("ATTACH ? AS bank", [get_attachable_uri(&primary)]).unwrap();
+    let connection = connect_with_local_file(&primary, &directory.path().join("local"));
+    query_value::<String>(&connection, "PRAGMA other.journal_mode=WAL");
     let (note, count_notes) = ("INSERT INTO notes VALUES (1)", "SELECT count(*) FROM notes");
-    let spill = "PRAGMA bank.cache_size=1; UPDATE accounts SET padding = randomblob(20000)";
+    let spill = "PRAGMA main.cache_size=1; UPDATE accounts SET padding = randomblob(20000)";
     // All but the first two take the exclusive lock before their commit.
     for sql in [
         format!("BEGIN; {DEPOSIT}; {note}; COMMIT"),
@@ -224,10 +170,11 @@ fn refused_transaction_commits_nothing_in_an_earlier_wal_file() {
     ] {
         assert_fails(&connection, &sql, SQLITE_PERM);
         assert_last_error("several databases");
-        if !connection.is_autocommit() {
-            assert_fails(&connection, "COMMIT", SQLITE_PERM);
-            connection.execute_batch("ROLLBACK").unwrap();
+        // After any failed `RELEASE`, SQLite rolls back and leaves an empty transaction open.
+        if sql.ends_with("RELEASE outer") {
+            connection.execute_batch("COMMIT").unwrap();
         }
+        assert!(connection.is_autocommit(), "{sql}");
         assert_eq!(
             (get_total(&reader), query_value(&connection, count_notes)),
             (10_000, 0),
@@ -246,13 +193,10 @@ fn refused_transaction_commits_nothing_in_an_earlier_wal_file() {
 const OVERFLOW_CACHE: &str = "UPDATE accounts SET balance = 0, padding = randomblob(20000)";
 
 /// Returns a connection to the database and to a local file with the table `notes`.
-fn connect_with_local_file(node: &Node, path: &Path, is_attached: bool) -> Connection {
+fn connect_with_local_file(node: &Node, path: &Path) -> Connection {
     Connection::open(path).unwrap().execute_batch("CREATE TABLE notes (text)").unwrap();
-    let (uri, path) = (get_attachable_uri(node), path.to_str().unwrap());
-    let [main, attached] =
-        if is_attached { [path, &uri] } else { [&node.database.get_uri(), path] };
-    let connection = Connection::open(main).unwrap();
-    connection.execute("ATTACH ? AS other", [attached]).unwrap();
+    let connection = node.connect();
+    connection.execute("ATTACH ? AS other", [path.to_str()]).unwrap();
     connection.execute_batch("PRAGMA main.cache_size=1; PRAGMA other.cache_size=1").unwrap();
     connection
 }
@@ -264,14 +208,13 @@ fn write_after_a_refused_commit_excludes_its_pages() {
         let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
         let primary = cluster.start_primary();
         let reader = primary.create_accounts(100);
-        let connection = connect_with_local_file(&primary, &directory.path().join("local"), true);
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"));
         query_value::<String>(&connection, &format!("PRAGMA journal_mode={journal_mode}"));
         let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
         let mut cursor = statement.query([]).unwrap();
         cursor.next().unwrap();
         let sql = format!("BEGIN; {OVERFLOW_CACHE}; INSERT INTO notes VALUES (1)");
         connection.execute_batch(&sql).unwrap();
-        // With no trace callback, the refusal follows the write of the super-journal's name.
         // SAFETY: the connection is open.
         unsafe { sqlite3_trace_v2(connection.handle(), 0, None, std::ptr::null_mut()) };
         assert_fails(&connection, "COMMIT", SQLITE_PERM);
@@ -283,15 +226,15 @@ fn write_after_a_refused_commit_excludes_its_pages() {
 }
 
 #[test]
-fn refused_index_flush_commits_nothing_in_an_earlier_wal_file() {
+fn refused_index_flush_commits_nothing_in_an_attached_wal_file() {
     let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
     let primary = cluster.start_primary();
     let reader = primary.create_accounts(100);
     let sql = "CREATE VIRTUAL TABLE terms USING fts5(text, content='', columnsize=0)";
     reader.execute_batch(sql).unwrap();
-    let connection = connect_with_local_file(&primary, &directory.path().join("local"), true);
-    query_value::<String>(&connection, "PRAGMA main.journal_mode=WAL");
-    connection.execute_batch("CREATE VIRTUAL TABLE local_terms USING fts5(text)").unwrap();
+    let connection = connect_with_local_file(&primary, &directory.path().join("local"));
+    query_value::<String>(&connection, "PRAGMA other.journal_mode=WAL");
+    connection.execute_batch("CREATE VIRTUAL TABLE other.local_terms USING fts5(text)").unwrap();
     let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
     let mut cursor = statement.query([]).unwrap();
     cursor.next().unwrap();
@@ -324,9 +267,9 @@ fn persistent_journal_is_no_change() {
         let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
         let primary = cluster.start_primary();
         let reader = primary.create_accounts(100);
-        let connection = connect_with_local_file(&primary, &directory.path().join("local"), true);
-        query_value::<String>(&connection, "PRAGMA main.journal_mode=WAL");
-        query_value::<String>(&connection, &format!("PRAGMA other.journal_mode={journal_mode}"));
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"));
+        query_value::<String>(&connection, "PRAGMA other.journal_mode=WAL");
+        query_value::<String>(&connection, &format!("PRAGMA main.journal_mode={journal_mode}"));
         let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
         let mut cursor = statement.query([]).unwrap();
         cursor.next().unwrap();
@@ -346,7 +289,7 @@ fn rollback_over_two_databases_releases_the_write_lock_under_a_cursor() {
         let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
         let primary = cluster.start_primary();
         let reader = primary.create_accounts(100);
-        let connection = connect_with_local_file(&primary, &directory.path().join("local"), false);
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"));
         query_value::<String>(&connection, &format!("PRAGMA journal_mode={journal_mode}"));
         let mut statement = connection.prepare("SELECT id FROM accounts").unwrap();
         let mut cursor = statement.query([]).unwrap();
@@ -376,7 +319,7 @@ fn refuses_the_first_commit_of_a_database_with_another_database() {
     for size in [1, 40_000_000] {
         let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
         let primary = cluster.start_primary();
-        let connection = connect_with_local_file(&primary, &directory.path().join("local"), false);
+        let connection = connect_with_local_file(&primary, &directory.path().join("local"));
         let sql = format!(
             "PRAGMA main.cache_size=100000; PRAGMA synchronous=OFF;
             BEGIN; CREATE TABLE files AS SELECT zeroblob({size}); INSERT INTO notes VALUES (1); COMMIT"
@@ -401,33 +344,6 @@ fn refuses_returning_outside_a_transaction() {
     connection.execute_batch("COMMIT; UPDATE accounts SET padding = 'returning'").unwrap();
     let permissive = primary.try_connect("&autocommit_returning=1").unwrap();
     assert_eq!(query_value::<i64>(&permissive, &sql), 102);
-}
-
-#[test]
-fn failed_commit_after_returning_rows_fails_the_next_statement() {
-    let check_statement = |next_sql| {
-        let cluster = Cluster::new();
-        let primary = cluster.start_primary();
-        let _writer = primary.create_accounts(10);
-        let connection = primary.try_connect("&autocommit_returning=1&timeout_ms=2000").unwrap();
-        primary.log.gates().append.requests.hold_if(is_commit);
-        // `query_row` ignores the result of `sqlite3_reset`.
-        assert_eq!(query_value::<i64>(&connection, &format!("{DEPOSIT} RETURNING balance")), 101);
-        assert_fails(&connection, next_sql, SQLITE_IOERR_FSYNC);
-        assert_last_error("an earlier one with RETURNING failed: UNKNOWN");
-        assert_eq!(get_total(&connection), 1_000);
-        primary.log.gates().append.requests.open();
-    };
-    std::thread::scope(|scope| {
-        for next_sql in [
-            "SELECT * FROM accounts",
-            "DELETE FROM accounts",
-            "SELECT porthold_token()",
-            "SELECT porthold_execute('DELETE FROM accounts')",
-        ] {
-            scope.spawn(move || check_statement(next_sql));
-        }
-    });
 }
 
 #[test]
@@ -572,18 +488,4 @@ fn refuses_count_changes_outside_a_transaction() {
     connection.execute_batch("PRAGMA count_changes=1").unwrap();
     assert_fails(&connection, DEPOSIT, SQLITE_PERM);
     assert_eq!(get_total(&connection), 200);
-}
-
-#[test]
-fn refuses_a_read_after_an_attached_database_becomes_exclusive_inside_a_transaction() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (writer, reader) = (primary.create_accounts(10), attach_database(&primary));
-    reader.execute_batch("BEGIN").unwrap();
-    assert_eq!(get_total(&reader), 1_000);
-    query_value::<String>(&reader, "PRAGMA locking_mode=EXCLUSIVE");
-    reader.execute_batch("COMMIT").unwrap();
-    writer.execute_batch(DEPOSIT).unwrap();
-    assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_PERM);
-    assert_last_error("locking_mode=EXCLUSIVE");
 }

@@ -296,19 +296,6 @@ fn commits_all_of_a_script_or_nothing() {
 }
 
 #[test]
-fn runs_on_the_connection_of_an_attached_database() {
-    let primary = Cluster::new().start_primary();
-    let (reader, connection) = (primary.connect(), Connection::open_in_memory().unwrap());
-    [&reader, &connection].iter().for_each(|connection| connection.execute_batch(SCHEMA).unwrap());
-    let uri = format!("{}&allow_attach=1", primary.database.get_uri());
-    connection.execute("ATTACH ? AS bank", [uri]).unwrap();
-    execute_script(&connection, INCREMENT).unwrap();
-    execute_script(&connection, "UPDATE bank.items SET amount = amount * 2").unwrap();
-    let get_sum = |connection| query_value::<i64>(connection, "SELECT sum(amount) FROM items");
-    assert_eq!([&connection, &reader].map(get_sum), [44, 80]);
-}
-
-#[test]
 fn ordinary_scripts_share_commits_despite_unrelated_state() {
     let primary = Cluster::new().start_primary();
     let mut connection = primary.connect();

@@ -15,8 +15,8 @@ const CONFLICT: &str = "INSERT OR ROLLBACK INTO places SELECT 1, 1, 2 FROM accou
 const CREATE_RTREE: &str = "CREATE VIRTUAL TABLE temp.places USING rtree(id, low, high)";
 const SUM: &str = "SELECT sum(balance) FROM accounts";
 
-fn attach_database(connection: &Connection, node: &Node, schema: &str) {
-    let uri = format!("{}&allow_attach=1", node.database.get_uri());
+fn attach_snapshot(connection: &Connection, node: &Node, schema: &str) {
+    let uri = format!("{}&lsn={}", node.database.get_uri(), get_token(&node.connect()));
     connection.execute("ATTACH ? AS ?", [&uri, schema]).unwrap();
 }
 
@@ -25,7 +25,7 @@ thread_local! {
 }
 
 /// Records each statement in `TRACED_TEXTS`.
-fn set_trace(connection: &Connection, is_legacy: bool) {
+pub fn set_trace(connection: &Connection, is_legacy: bool) {
     type Callback = unsafe extern "C" fn(*mut c_void, *const c_char);
     unsafe extern "C" {
         fn sqlite3_trace(_: *mut sqlite3, _: Callback, _: *mut c_void) -> *mut c_void;
@@ -107,26 +107,6 @@ fn lock_that_cannot_be_released_fails_only_a_stale_read() {
 }
 
 #[test]
-fn exclusive_locking_that_begins_in_a_transaction_keeps_no_lock() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (writer, connection) = (primary.create_accounts(10), Connection::open_in_memory().unwrap());
-    attach_database(&connection, &primary, "bank");
-    for (statement, end, reads_header) in
-        [(SUM, "COMMIT", false), (SUM, "COMMIT", true), (DEPOSIT, "ROLLBACK", true)]
-    {
-        let sql = format!("BEGIN; {statement}; PRAGMA locking_mode=EXCLUSIVE; {end}");
-        connection.execute_batch(&sql).unwrap();
-        writer.execute_batch(DEPOSIT).unwrap();
-        if reads_header {
-            assert_fails(&connection, "PRAGMA bank.user_version", SQLITE_PERM);
-        }
-        connection.execute_batch("PRAGMA locking_mode=NORMAL").unwrap();
-        assert_eq!(get_total(&connection), get_total(&writer));
-    }
-}
-
-#[test]
 fn open_transaction_reads_nothing_once_its_compute_has_stopped() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
@@ -186,8 +166,8 @@ fn application_keeps_its_trace_callback() {
         }
         let local = Connection::open_in_memory().unwrap();
         set_trace(&local, is_legacy);
-        attach_database(&local, &primary, "first");
-        attach_database(&local, &primary, "second");
+        attach_snapshot(&local, &primary, "first");
+        attach_snapshot(&local, &primary, "second");
         for sql in [SUM, "DETACH first", SUM, "DETACH second"] {
             local.execute_batch(sql).unwrap();
             check_trace(&local);
@@ -280,23 +260,6 @@ fn file_methods_refuse_a_lock_that_was_kept_with_no_event() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
     let writer = primary.create_accounts(10);
-    let exclusive = "PRAGMA locking_mode=EXCLUSIVE; COMMIT";
-    for (statement, end, has_later_commit, code, reason) in [
-        (DEPOSIT, exclusive, false, SQLITE_IOERR_WRITE, Some("locking_mode must be NORMAL")),
-        (SUM, exclusive, false, SQLITE_IOERR_READ, Some("locking_mode=EXCLUSIVE")),
-        (SUM, exclusive, true, SQLITE_BUSY_SNAPSHOT, None),
-    ] {
-        let connection = Connection::open_in_memory().unwrap();
-        attach_database(&connection, &primary, "bank");
-        connection.execute_batch(&format!("BEGIN; {statement}")).unwrap();
-        set_trace(&connection, false);
-        connection.execute_batch(end).unwrap();
-        if has_later_commit {
-            writer.execute_batch(DEPOSIT).unwrap();
-        }
-        assert_fails(&connection, statement, code);
-        reason.into_iter().for_each(assert_last_error);
-    }
     for schema in ["temp", "main"] {
         let mut connection = primary.connect();
         connection.execute_batch(&CREATE_RTREE.replace("temp", schema)).unwrap();
@@ -372,21 +335,44 @@ fn reset_of_returning_commits_the_writes_of_a_virtual_table() {
 }
 
 #[test]
-fn refused_write_keeps_the_changes_of_an_unfinished_returning() {
+fn no_write_joins_an_unfinished_incremental_vacuum() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
-    let reader = primary.create_accounts(10);
-    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
-    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
-    for total in [1_001, 1_002] {
+    primary.connect().execute_batch("PRAGMA auto_vacuum=INCREMENTAL").unwrap();
+    let connection = primary.create_accounts(500);
+    let reader = primary.connect();
+    create_sql_runner(&connection);
+    connection
+        .execute_batch("DELETE FROM accounts WHERE id > 9; CREATE TEMP TABLE ids (id)")
+        .unwrap();
+    let count_pages = || query_value::<i64>(&reader, "PRAGMA page_count");
+    for earlier_sql in ["", SUM, "INSERT INTO ids VALUES (1)", "PRAGMA query_only"] {
+        let old_page_count = count_pages();
+        let mut statement = connection.prepare("PRAGMA incremental_vacuum").unwrap();
         let mut rows = statement.query([]).unwrap();
         rows.next().unwrap().unwrap();
-        for sql in [DEPOSIT, "INSERT OR ROLLBACK INTO accounts (balance) VALUES (5)"] {
-            assert_fails(&connection, sql, SQLITE_PERM);
-        }
+        connection.execute_batch(earlier_sql).unwrap();
+        let blob = connection.blob_open("main", "accounts", "padding", 1, false);
+        assert_eq!(blob.err().unwrap().sqlite_extended_error_code(), Some(SQLITE_READONLY));
+        assert_fails(&connection, "INSERT OR ROLLBACK INTO accounts (id) VALUES (1)", SQLITE_PERM);
+        let code = connection.query_row("SELECT run_sql(?)", [DEPOSIT], |row| row.get(0));
+        assert_eq!(code, Ok(SQLITE_PERM));
+        assert!(!query_value::<bool>(&connection, "PRAGMA query_only"));
+        set_trace(&connection, false);
+        assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
         drop(rows);
-        assert_eq!(get_total(&reader), total);
+        assert_eq!(count_pages(), old_page_count - 1);
+        assert_eq!(get_total(&connection), 1_000);
     }
+    let run_at_row = |sql: &str| {
+        let run_sql = |_: &rusqlite::Row<'_>| connection.execute_batch(sql);
+        connection.query_row("PRAGMA incremental_vacuum", [], run_sql).unwrap();
+    };
+    run_at_row(&format!("BEGIN; {DEPOSIT}"));
+    connection.execute_batch(&format!("{DEPOSIT}; COMMIT")).unwrap();
+    run_at_row("PRAGMA query_only=1");
+    assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
+    assert_eq!(get_total(&reader), 1_002);
 }
 
 #[test]
@@ -438,93 +424,6 @@ fn create_indexed_accounts(primary: &Node) -> (Connection, Connection) {
         CREATE TRIGGER add_note AFTER UPDATE ON accounts BEGIN INSERT INTO notes VALUES ('paid'); END";
     reader.execute_batch(schema).unwrap();
     (reader, primary.try_connect("&autocommit_returning=1").unwrap())
-}
-
-#[test]
-fn refuses_a_writable_blob_behind_an_unfinished_returning() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (reader, connection) = create_indexed_accounts(&primary);
-    let open_blob =
-        |is_read_only| connection.blob_open("main", "accounts", "padding", 1, is_read_only);
-    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
-    let mut rows = statement.query([]).unwrap();
-    rows.next().unwrap().unwrap();
-    for _ in 0..2 {
-        let code = open_blob(false).err().and_then(|error| error.sqlite_extended_error_code());
-        assert_eq!(code, Some(SQLITE_READONLY));
-        assert!(!query_value::<bool>(&connection, "PRAGMA query_only"));
-    }
-    let blob = open_blob(true).unwrap();
-    assert!(rows.next().unwrap().is_none());
-    assert_eq!(query_value::<i64>(&reader, COUNT_NOTES), 1);
-    drop(blob);
-    open_blob(false).unwrap().write_at(b"scan", 0).unwrap();
-    let sql = "SELECT substr(padding, 1, 4) FROM accounts WHERE id = 1";
-    assert_eq!(query_value::<Vec<u8>>(&reader, sql), b"scan");
-    connection.execute_batch(DEPOSIT).unwrap();
-}
-
-#[test]
-fn new_trace_callback_allows_no_write_behind_an_unfinished_returning() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let reader = primary.create_accounts(10);
-    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
-    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
-    for (is_set_at_row, code, total) in
-        [(false, SQLITE_PERM, 1_002), (true, SQLITE_READONLY, 1_004)]
-    {
-        set_trace(&connection, false);
-        let mut rows = statement.query([]).unwrap();
-        rows.next().unwrap().unwrap();
-        if is_set_at_row {
-            set_trace(&connection, false);
-        }
-        assert_fails(&connection, DEPOSIT, code);
-        drop(rows);
-        connection.execute_batch(DEPOSIT).unwrap();
-        assert_eq!(get_total(&reader), total);
-    }
-}
-
-#[test]
-fn commit_that_a_new_trace_callback_prevents_fails_the_next_statement() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (reader, connection) = create_indexed_accounts(&primary);
-    let replace_trace = |_: &rusqlite::Row<'_>| {
-        set_trace(&connection, false);
-        Ok(())
-    };
-    connection.query_row(&format!("{DEPOSIT} RETURNING id"), [], replace_trace).unwrap();
-    assert_fails(&connection, SUM, SQLITE_IOERR_WRITE);
-    assert_last_error("change of the trace callback");
-    connection.execute_batch(DEPOSIT).unwrap();
-    assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_001, 1));
-}
-
-#[test]
-fn refuses_a_nested_write_behind_an_unfinished_returning_or_a_blob() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (reader, connection) = create_indexed_accounts(&primary);
-    connection
-        .create_scalar_function("add_account", 0, FunctionFlags::empty(), |context| {
-            // SAFETY: the reference stays on this thread.
-            let connection = unsafe { context.get_connection() }?;
-            let result = connection.execute_batch("INSERT INTO accounts (balance) VALUES (100)");
-            Ok(result.err().and_then(|error| error.sqlite_extended_error_code()))
-        })
-        .unwrap();
-    let add_account = || query_value::<Option<c_int>>(&connection, "SELECT add_account()");
-    let code = connection.query_row(&format!("{DEPOSIT} RETURNING id"), [], |_| Ok(add_account()));
-    assert_eq!(code.unwrap(), Some(SQLITE_PERM));
-    let blob = connection.blob_open("main", "accounts", "padding", 1, false).unwrap();
-    assert_eq!(add_account(), Some(SQLITE_PERM));
-    blob.close().unwrap();
-    assert_eq!(add_account(), None);
-    assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_101, 1));
 }
 
 #[test]
@@ -611,34 +510,6 @@ fn returning_keeps_a_query_only_that_was_set_through_another_schema() {
 }
 
 #[test]
-fn refuses_a_nested_write_that_only_resembles_a_flush() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (reader, connection) = create_indexed_accounts(&primary);
-    connection
-        .create_scalar_function("run_sql", 1, FunctionFlags::empty(), |context| {
-            // SAFETY: the reference stays on this thread.
-            let connection = unsafe { context.get_connection() }?;
-            let result = connection.execute_batch(&context.get::<String>(0)?);
-            Ok(result.err().and_then(|error| error.sqlite_extended_error_code()))
-        })
-        .unwrap();
-    let tables = ["card_payments", "card_data", "accounts_data", "notes_stat", "places_data"];
-    connection.execute_batch(&CREATE_RTREE.replace("temp", "main")).unwrap();
-    for table in tables {
-        connection.execute_batch(&format!("CREATE TABLE {table} ({table})")).unwrap();
-        for columns in [String::new(), format!("('{table}')")] {
-            let sql = format!("INSERT INTO 'main'.'{table}'{columns} VALUES('flush')");
-            let run_sql = || connection.query_row("SELECT run_sql(?)", [&sql], |row| row.get(0));
-            let code = connection.query_row(&format!("{DEPOSIT} RETURNING id"), [], |_| run_sql());
-            assert_eq!(code, Ok(Some(SQLITE_PERM)), "{sql}");
-            assert_eq!(run_sql(), Ok(None));
-        }
-    }
-    assert_eq!((get_total(&reader), query_value(&reader, COUNT_NOTES)), (1_010, 10));
-}
-
-#[test]
 fn full_text_index_with_a_quote_in_its_name_flushes_under_an_authorizer() {
     for module in ["fts5", "fts4"] {
         for select_result in [Authorization::Allow, Authorization::Ignore, Authorization::Deny] {
@@ -666,48 +537,17 @@ fn full_text_index_with_a_quote_in_its_name_flushes_under_an_authorizer() {
 }
 
 #[test]
-fn refuses_a_cursor_that_would_defer_the_commit_of_a_returning() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    let (reader, connection) = create_indexed_accounts(&primary);
-    connection.execute_batch("CREATE TEMP TABLE ids (id)").unwrap();
-    let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
-    let later_statements = [
-        "PRAGMA journal_mode",
-        "SELECT * FROM pragma_journal_mode",
-        "INSERT INTO ids VALUES (1) RETURNING id",
-        "PRAGMA temp.incremental_vacuum",
-    ];
-    for (sql, total) in later_statements.into_iter().zip(1_001..) {
-        let mut rows = statement.query([]).unwrap();
-        rows.next().unwrap().unwrap();
-        assert!(connection.execute_batch(sql).is_err(), "{sql}");
-        assert!(rows.next().unwrap().is_none());
-        assert_eq!(get_total(&reader), total);
-        connection.execute_batch(sql).unwrap();
-        // An explicit transaction reports its own commit.
-        connection.execute_batch("BEGIN").unwrap();
-        let returning = "UPDATE accounts SET balance = balance RETURNING id";
-        connection.query_row(returning, [], |_| connection.execute_batch(sql)).unwrap();
-        connection.execute_batch("ROLLBACK").unwrap();
-    }
-    assert_eq!(query_value::<i64>(&reader, COUNT_NOTES), 4);
-}
-
-#[test]
 fn query_only_has_the_value_of_the_application_behind_a_returning() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
     let reader = primary.create_accounts(10);
-    let connection = Connection::open_in_memory().unwrap();
-    let uri = format!("{}&allow_attach=1&autocommit_returning=1", primary.database.get_uri());
-    connection.execute("ATTACH ? AS bank", [uri]).unwrap();
+    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
     let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
     let mut rows = statement.query([]).unwrap();
     rows.next().unwrap().unwrap();
     for expected in [0, 1, 0] {
         for sql in
-            ["PRAGMA query_only", "pragma bank.QUERY_ONLY", "SELECT * FROM pragma_query_only"]
+            ["PRAGMA query_only", "pragma temp.QUERY_ONLY", "SELECT * FROM pragma_query_only"]
         {
             assert_eq!(query_value::<i64>(&connection, sql), expected, "{sql}");
         }
@@ -723,16 +563,13 @@ fn query_only_that_was_prepared_behind_a_returning_has_the_value_of_the_applicat
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
     let reader = primary.create_accounts(10);
-    let connection = Connection::open_in_memory().unwrap();
-    let uri = format!("{}&allow_attach=1&autocommit_returning=1", primary.database.get_uri());
-    connection.execute("ATTACH ? AS bank", [uri]).unwrap();
+    let connection = primary.try_connect("&autocommit_returning=1").unwrap();
     for expected in [0, 1] {
         let mut statement = connection.prepare(&format!("{DEPOSIT} RETURNING id")).unwrap();
         let mut rows = statement.query([]).unwrap();
         rows.next().unwrap().unwrap();
         let mut pragma = connection.prepare("PRAGMA query_only").unwrap();
         assert!(rows.next().unwrap().is_none());
-        // A lock ends the row events of the `RETURNING`.
         assert_eq!(get_total(&connection), get_total(&reader));
         if expected == 1 {
             connection.pragma_update(None, "query_only", 1).unwrap();

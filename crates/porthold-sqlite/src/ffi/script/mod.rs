@@ -94,9 +94,7 @@ fn verify_script(
     queue: &SharedQueue,
     script: &CStr,
 ) -> Result<Result<Program, Mismatch>> {
-    if call.schema != c"main" {
-        return Ok(Err(Mismatch("the database is attached".into())));
-    } else if Layout::get()?.may_have_hooks(call.connection) {
+    if Layout::get()?.may_have_hooks(call.connection) {
         return Ok(Err(Mismatch("the connection has a commit, rollback or update hook".into())));
     }
     let program = match Program::compile(call.connection, script)? {

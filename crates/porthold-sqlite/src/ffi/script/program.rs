@@ -4,8 +4,8 @@
 //! the authorizer's answers, and most pragmas and options. To it are added the pragmas that are
 //! read at run time, and a check of each function, collation and virtual table that it names.
 
-use std::collections::BTreeSet;
-use std::ffi::{CStr, CString};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CStr;
 
 use rusqlite::ErrorCode;
 use rusqlite::ffi::SQLITE_ERROR;
@@ -33,10 +33,6 @@ const FUNCTION_OPCODES: [&str; 6] =
 /// The built-in functions that depend on the connection, other than `last_insert_rowid` and `changes`.
 const STATEFUL_FUNCTIONS: [&str; 2] = ["total_changes", "load_extension"];
 const BUILT_IN_COLLATIONS: [&str; 3] = ["BINARY", "NOCASE", "RTRIM"];
-/// If the function of a built-in collation cannot be read, its order on these is compared.
-/// They differ by case, accents, normalization, padding, punctuation, digits, length and script.
-const COLLATION_SAMPLES: &str = "('a'),('A'),('b'),('B'),('a '),(' a'),('a-b'),('ab'),('_'),('2'),\
-    ('10'),('02'),('é'),('É'),('e'),('e\u{301}'),('ß'),('ss'),('я'),('Я'),('')";
 
 /// Why the queue could give a script another meaning than the caller's connection.
 pub(super) struct Mismatch(pub String);
@@ -48,7 +44,7 @@ pub(super) struct Program {
     pub enforces_foreign_keys: bool,
     settings: Vec<i64>,
     instructions: Vec<Instruction>,
-    collation_orders: Vec<String>,
+    collation_functions: BTreeMap<String, BTreeSet<(usize, usize)>>,
 }
 
 enum Failure {
@@ -90,7 +86,7 @@ impl Program {
     pub fn compare(&self, queue_program: &Self) -> Result<(), Mismatch> {
         let reason = if self.settings != queue_program.settings {
             "the connection has changed query_only, cell_size_check, secure_delete or max_page_count"
-        } else if self.collation_orders != queue_program.collation_orders {
+        } else if self.collation_functions != queue_program.collation_functions {
             "the connection has replaced a built-in collation"
         } else if self != queue_program {
             "a pragma, option, authorizer, temporary trigger or older statistics of the connection \
@@ -142,7 +138,7 @@ impl Program {
             schema_version: normalize_transactions(&mut instructions)?,
             enforces_foreign_keys: connection.configure_foreign_keys(None),
             settings,
-            collation_orders: sample_collations(connection, &instructions)?,
+            collation_functions: list_collation_functions(connection, &instructions)?,
             instructions,
         })
     }
@@ -227,12 +223,11 @@ fn normalize_transactions(instructions: &mut [Instruction]) -> Result<Option<i64
     Ok(schema_version)
 }
 
-/// Requires that only built-in collations are used, and returns the functions of each, or else its
-/// order of the samples.
-fn sample_collations(
+/// Requires that only built-in collations are used, and returns the functions of each.
+fn list_collation_functions(
     connection: RawConnection,
     instructions: &[Instruction],
-) -> Result<Vec<String>, Failure> {
+) -> Result<BTreeMap<String, BTreeSet<(usize, usize)>>, Failure> {
     // A key is `k(count,name,...)`, and a comparison has `name-encoding` with 18 bytes of the name.
     let operands = instructions.iter().filter(|item| item.opcode != "String8").map(|item| &item.p4);
     let operands: Vec<_> = operands.filter(|p4| p4.starts_with("k(") || p4.contains('-')).collect();
@@ -244,24 +239,17 @@ fn sample_collations(
     connection.query_rows(c"PRAGMA collation_list", |row| {
         names.extend(Some(row.get_text(1)).filter(|name| is_used(name)).map(String::from));
     })?;
-    let mut orders = Vec::new();
+    let mut functions = BTreeMap::new();
     for name in names {
         if !BUILT_IN_COLLATIONS.contains(&name.as_str()) {
             return Err(Failure::Mismatch(format!("the collation {name} is not built in")));
-        } else if let Some(comparators) =
-            Layout::get()?.list_comparators(connection, name.as_bytes())
-        {
-            orders.push(format!("{name},{comparators:?}"));
-            continue;
         }
-        let sql = format!(
-            "SELECT column1 FROM (VALUES {COLLATION_SAMPLES}) GROUP BY column1 COLLATE {name}"
-        );
-        let mut order = name;
-        connection.query_rows(&CString::new(sql).expect("it has no NUL"), |row| {
-            order.extend([",", &row.get_text(0)]);
-        })?;
-        orders.push(order);
+        let Some(comparators) = Layout::get()?.list_comparators(connection, name.as_bytes()) else {
+            let reason =
+                format!("this SQLite does not show whether the collation {name} is replaced");
+            return Err(Failure::Mismatch(reason));
+        };
+        functions.insert(name, comparators);
     }
-    Ok(orders)
+    Ok(functions)
 }

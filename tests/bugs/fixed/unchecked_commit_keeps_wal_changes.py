@@ -1,9 +1,10 @@
-"""Two more refused transactions commit in their main database, a WAL file.
+"""Two more refused transactions must not commit in an attached WAL file.
 
-In the first, the attached database has inherited journal_mode=OFF. In the second, an SQL function writes the
-file after an autocommit write has filled the page cache. With --control, the file has a rollback journal.
+The first follows an attempt at journal_mode=OFF. In the second, an SQL function writes the file after an
+autocommit write has filled the page cache. With --control, the file has a rollback journal.
 """
 
+import contextlib
 import sqlite3
 
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
@@ -12,23 +13,24 @@ LARGE_WRITE = "INSERT INTO orders VALUES (zeroblob(5000000)), (clear_outbox())"
 
 
 def count_outbox_rows(nodes, name, setup_script, refused_script):
-    local = sqlite3.connect(f"{nodes.directory}/{name}.db", uri=True, isolation_level=None)
-    uri = f"file:bank?vfs=porthold&cluster={nodes.file}&role=primary&allow_attach=1"
-    local.execute("ATTACH ? AS bank", [uri])
-    local.create_function("clear_outbox", 0, lambda: local.execute("DELETE FROM outbox").rowcount)
-    local.executescript(
-        f"""{setup_script}; PRAGMA main.journal_mode={"DELETE" if IS_CONTROL else "WAL"};
-        CREATE TABLE outbox (id); INSERT INTO outbox VALUES (1)"""
+    connection = connect_database(nodes.file)
+    connection.execute("ATTACH ? AS other", [f"{nodes.directory}/{name}.db"])
+    connection.create_function("clear_outbox", 0, lambda: connection.execute("DELETE FROM outbox").rowcount)
+    with contextlib.suppress(sqlite3.OperationalError):
+        connection.executescript(setup_script)
+    connection.executescript(
+        f"""PRAGMA other.journal_mode={"DELETE" if IS_CONTROL else "WAL"};
+        CREATE TABLE other.outbox (id); INSERT INTO outbox VALUES (1)"""
     )
     try:
-        local.executescript(refused_script)
+        connection.executescript(refused_script)
     except sqlite3.OperationalError as error:
         assert error.sqlite_errorname == "SQLITE_PERM", f"{error=}"
     else:
         raise AssertionError(f"the transaction of {name=} was not refused")
-    local.rollback()
-    (row_count,) = local.execute("SELECT count(*) FROM outbox").fetchone()
-    local.close()
+    connection.rollback()
+    (row_count,) = connection.execute("SELECT count(*) FROM outbox").fetchone()
+    connection.close()
     return row_count
 
 
