@@ -112,6 +112,9 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [sqlite-primary-role](design/sqlite-primary-role.md): Who may replace a SQLite primary.
 - [sqlite-interrupts](design/sqlite-interrupts.md): Ending a script's transaction under an interrupt.
 - [sqlite-statement-trace](design/sqlite-statement-trace.md): Checks at the start and the end of each statement.
+- [sqlite-no-attach](design/sqlite-no-attach.md): Why a writable database cannot be attached.
+- [sqlite-commit-timing](design/sqlite-commit-timing.md): `autocommit_returning=1` commits when a local file would.
+- [sqlite-behavior-probes](design/sqlite-behavior-probes.md): Tests at the first open replace version numbers.
 - [sqlite-unfixable-cases](design/sqlite-unfixable-cases.md): Why a proxy's reset frees the primary role.
 
 ## Benchmarks

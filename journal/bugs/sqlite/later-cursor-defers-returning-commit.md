@@ -6,7 +6,7 @@
 - **Fix:** No callback can turn `SQLITE_DONE` into an error, so the later cursor is refused, with no rollback: `PRAGMA journal_mode` at `SQLITE_FCNTL_PRAGMA`,
   and a write with rows on any database at its start event. Both apply only with `autocommit_returning=1`.
 - **Cost:** They fail behind an unfinished `RETURNING` even if the application would have fetched all their rows first.
-- **Still open** (`explain_defers_returning_commit`): `EXPLAIN` has no start event and no row event. A pragma of another database, or one that was prepared earlier, reaches no file's check.
+- **Open until** the promise became [the timing of a local file](../../design/sqlite-commit-timing.md) (`explain_defers_returning_commit`): `EXPLAIN` has no start event and no row event. A pragma of another database, or one that was prepared earlier, reaches no file's check.
 - **Failed attempt**, run on SQLite 3.40.1 and undone: an interrupt at each row event of the `RETURNING`, if another write is at a row.
   With three rows, it gives `SQLITE_INTERRUPT` instead of a false success, for both cursors of the script. The script still fails: its cursors are opened after the only row's event, and only the commit follows that.
   It also rolls back a `RETURNING` whose later cursor is closed one row later, which commits today. An event does not tell whether its row is the last.

@@ -6,7 +6,7 @@
 - **Fix:** The lock no longer leaks, so no callback is needed. SQLite kept it because the R-tree's blob was open at the rollback.
   `rtree.rs` wraps the connection's R-tree modules, and closes the blob after each `xUpdate` and `xClose`.
 - **Cost:** An R-tree insert from Python took 12.2 to 15.0 us of processor time before, and 13.9 to 14.2 us after, in three alternating runs on a loaded machine.
-- **Still open:** [an attached database](new-trace-callback-keeps-attached-snapshot.md). SQLite 3.56 and later are not wrapped until their structures have been compared.
+- **Fixed later:** [an attached database](new-trace-callback-keeps-attached-snapshot.md), and [SQLite 3.56 and later](../../design/sqlite-behavior-probes.md), which were not wrapped.
 - **Rejected**, and not built:
   - A rollback hook that restores the tracer: `sqlite3_rollback_hook` would return the library's argument to a driver, which may free it as its own.
   - Restoring it at `SQLITE_FCNTL_PRAGMA`: that covers this script, but not a pragma from the driver's statement cache.

@@ -10,6 +10,6 @@
 - **Cost:** The second refusal has the message `interrupted`, leaves the transaction open, and also fails the release of an inner savepoint.
   By the source, only the late check applies under an inherited `journal_mode=OFF`, or if the lock was taken early and the commit has no such event:
   after a change of the trace callback, or in an autocommit statement whose SQL function then writes the WAL file.
-- **Still open:** the case of the trace callback (`untraced_commit_keeps_wal_changes`). No code of the library then runs before the WAL file's commit.
+- **Open until** [the removal of `allow_attach`](../../design/sqlite-no-attach.md): the case of the trace callback (`untraced_commit_keeps_wal_changes`). No code of the library then runs before the WAL file's commit.
   The failed attempts are in [unchecked-commit-keeps-wal-changes.md](unchecked-commit-keeps-wal-changes.md).
 - **Test:** `refused_transaction_commits_nothing_in_an_earlier_wal_file`, and `tests/bugs/manual/refused_commit_keeps_wal_changes.py`.

@@ -5,7 +5,7 @@
 - **Symptom:** The commit gives `SQLITE_PERM`, and the main WAL file has committed, in 3 of 3 runs. Either the attached database has inherited `journal_mode=OFF`,
   or an SQL function writes the file after an autocommit write of 5 MB. c5f2325 does the same.
 - **Cause:** `check_before_commit` takes a database with no journal for unchanged. In the second case, a full page cache takes the exclusive lock before the file is written, and the commit has no start event.
-- **Open.** Five changes were built, run on SQLite 3.40.1 against this script and `untraced_commit_keeps_wal_changes`, and undone. None closes a case completely.
+- **Fixed** by [the removal of `allow_attach`](../../design/sqlite-no-attach.md). Before that, five changes were built, run on SQLite 3.40.1 against this script and `untraced_commit_keeps_wal_changes`, and undone. None closes a case completely.
   1. **Refusing `journal_mode=OFF` at the write lock**, after a nested `PRAGMA journal_mode`, passes the first case. It refuses two transactions that change only the local file and commit today:
      one with `BEGIN IMMEDIATE`, and one whose `DELETE` matches no row of this database. It also has both gaps of the next attempt.
   2. **Replacing `OFF` by `MEMORY` at the write lock** passes the first case, and those two transactions commit. The WAL file still commits if an authorizer denies the pragma, or if the mode is set after the lock:
@@ -17,5 +17,4 @@
      and the transactions that attempts 1 and 3 refuse in error succeed. But the file commits if the application sets its own hook in the transaction, and under `journal_mode=OFF`.
      The refusal has the code `SQLITE_CONSTRAINT_COMMITHOOK`, which Python raises as `IntegrityError: constraint failed`, so both scripts fail on that instead.
      With no argument of its own, the hook found its file in a thread-local variable. That is wrong for a thread with two connections, and for a connection that changes threads.
-- **Left to try:** Attempts 2 and 5 together, with a correct lookup of the connection, should leave only their stated gaps.
-- **Test:** `tests/bugs/open/unchecked_commit_keeps_wal_changes.py`.
+- **Test:** `tests/bugs/fixed/unchecked_commit_keeps_wal_changes.py`.
