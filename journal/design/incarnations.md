@@ -55,7 +55,7 @@ A page node that refused to start under a stale file would also withhold the obs
 
 **SQLite asks which process leads each log.** A status carries a random id of the leader's process and term. Equal ids are one log, through any alias.
 The prototype refused a second open at other addresses, which an alias needs. Comparing the addresses that nodes advertise mistakes an unmarked copy
-behind forwarded ports for its original.
+behind forwarded ports for its original: in 0.4.0, a `DELETE` on that copy emptied the original (`forwarded_copy_commits_to_original`).
 
 **Marks are still compared between log nodes.** Every restore by an earlier release is incarnation 0, and marked disks can be copied again.
 

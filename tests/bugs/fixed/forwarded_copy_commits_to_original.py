@@ -1,8 +1,8 @@
 """A process that has a database open must not send the commits of its restored copy to it.
 
-The copy is marked as restored, and runs with the same cluster file in another network namespace,
-as on a second machine. Forwarded ports reach it. With --control, the connection to the original is
-closed before the copy is opened.
+The copy runs at the same addresses in another network namespace, as on a second machine, and forwarded
+ports reach it. It is marked as restored in one run, and unmarked in another. With --control, the
+connection to the original is closed before the copy is opened.
 """
 
 import contextlib
@@ -61,7 +61,7 @@ def count_rows(path):
         return execute_in_process(process, "SELECT count(*) FROM accounts")
 
 
-def main():
+def delete_from_copy(is_marked):
     remote_thread = ThreadPoolExecutor(1, initializer=create_namespace)
     with start_services() as original:
         connection = connect_database(original.file)
@@ -72,7 +72,8 @@ def main():
         restored.directory = shutil.copytree(original.directory, f"{original.directory}-copy")
         restored.file, restored.processes = f"{restored.directory}/cluster.toml", {}
         with restored:
-            mark_restored(restored)
+            if is_marked:
+                mark_restored(restored)
             start_cluster(original)
             remote_thread.submit(start_cluster, restored).result()
             path, text = Path(restored.directory, "forwarded.toml"), Path(restored.file).read_text()
@@ -85,12 +86,16 @@ def main():
                 reader.close()
             writer = connect_database(path)
             writer.execute("DELETE FROM accounts")
-            counts = count_rows(original.file), count_rows(path)
+            return count_rows(original.file), count_rows(path)
+
+
+def main():
+    counts = [delete_from_copy(is_marked) for is_marked in (True, False)]
     print(
         "expected: after a DELETE on the copy, the original has 2 rows and the copy 0; "
-        f"actual: original={counts[0]}, copy={counts[1]}"
+        f"actual: marked={counts[0]}, unmarked={counts[1]}"
     )
-    return int(counts != ("[(2,)]", "[(0,)]"))
+    return int(counts != [("[(2,)]", "[(0,)]")] * 2)
 
 
 run_main(main)
