@@ -30,7 +30,7 @@ async fn serve_children(listener: TcpListener, service: FramedService) {
         tokio::spawn(async move {
             let transport = Transport::default();
             let stream = transport.credentials().accept(socket, &permit).await.ok()?;
-            transport.divert_framed(stream, &Arc::new(permit), Some(service)).await
+            transport.divert_framed(stream, &Arc::new(permit), &[service]).await
         });
     }
 }

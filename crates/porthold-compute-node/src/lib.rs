@@ -42,6 +42,6 @@ mod socket;
 
 pub use fuzz::fuzz_request_parser;
 pub use limits::Limits;
-pub use node::start_node;
+pub use node::{start_node, start_node_with};
 pub use port::ClientPort;
 pub use relay_network::connect_relays;

@@ -66,6 +66,19 @@ impl Drop for ComputeNode {
 ///
 /// [`Error::Invalid`] for a bad setting, and [`Error::Unavailable`] if the port cannot start.
 pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
+    start_node_with(context, |_| {}).await
+}
+
+/// As [`start_node`], after `configure` has changed the compute's configuration, for example to add copy
+/// sources and observers.
+///
+/// # Errors
+///
+/// As [`start_node`].
+pub async fn start_node_with(
+    context: NodeContext,
+    configure: impl FnOnce(&mut ComputeConfig),
+) -> Result<Arc<dyn Node>> {
     let NodeContext { cluster, node, transport, shared_memory_path, .. } = &context;
     let mut unix_listener = None;
     if let Some(directory) = &cluster.settings.unix_socket_directory {
@@ -82,6 +95,7 @@ pub async fn start_node(context: NodeContext) -> Result<Arc<dyn Node>> {
         .clone()
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
     config.cache.preallocate = transport.workers().are_pinned();
+    configure(&mut config);
     let (relay, relay_service) = connect_relays(cluster, transport, &node.name, log.clone());
     let compute = Compute::start_with_feed(config, log.clone(), relay.clone(), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
@@ -168,8 +182,8 @@ impl Node for ComputeNode {
             .set_computes(nodes.iter().filter(|node| node.role.is_compute()).cloned().collect());
     }
 
-    fn get_peer_service(&self) -> Option<FramedService> {
-        Some(self.relay_service.clone())
+    fn list_peer_services(&self) -> Vec<FramedService> {
+        vec![self.relay_service.clone()]
     }
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {

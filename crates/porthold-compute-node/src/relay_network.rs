@@ -9,7 +9,9 @@ use futures::future::BoxFuture;
 use futures::{SinkExt, StreamExt};
 use porthold_config::ClusterConfig;
 use porthold_core::{Error, LogService, Result};
-use porthold_net::{FramedConnection, FramedService, Transport, describe_connection_error};
+use porthold_net::{
+    FramedConnection, FramedService, FramedServiceId, Transport, describe_connection_error,
+};
 use porthold_protocol::relay::MAX_MESSAGE_BYTES;
 use porthold_relay::{Connection, Link, RelayNetwork, RelayedLog, TreePosition};
 
@@ -24,7 +26,7 @@ impl RelayNetwork for AdminPorts {
             let describe_unknown = || Error::Invalid(format!("no node is called {name:?}"));
             let address = &self.cluster.find_node(name).ok_or_else(describe_unknown)?.admin_address;
             self.transport
-                .connect_framed(address, self.cluster.get_identity())
+                .connect_framed(address, self.cluster.get_identity(), FramedServiceId::Relay)
                 .await
                 .map(create_link)
         })
@@ -68,5 +70,12 @@ pub fn connect_relays(
         let server = server.clone();
         Box::pin(async move { server.serve_child(create_link(connection)).await })
     };
-    (relay, FramedService { identity: cluster.get_identity(), handler: Arc::new(handler) })
+    (
+        relay,
+        FramedService {
+            id: FramedServiceId::Relay,
+            identity: cluster.get_identity(),
+            handler: Arc::new(handler),
+        },
+    )
 }

@@ -29,8 +29,8 @@ mod cluster;
 pub use blocking::{BlockingCompute, BlockingSnapshot};
 pub use cluster::{ClusterHandle, OpenMode};
 pub use porthold_compute::{
-    CommitChain, CommitOrder, Compute, ComputeConfig, ComputeStatus, LEASE_DURATION, Operation,
-    PageGuard, PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction,
-    create_commit_id,
+    CacheEvent, CacheObserver, CommitChain, CommitOrder, Compute, ComputeConfig, ComputeStatus,
+    CopySource, ImageOrigin, LEASE_DURATION, LoadedPage, Operation, PageCopy, PageGuard,
+    PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction, create_commit_id,
 };
 pub use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};

@@ -1,8 +1,8 @@
 //! Framed connections, which share a port with gRPC and skip its cost for each message.
 //!
 //! After the versions, the client sends [`FRAMED_MARKER`] and then a frame of the 16-byte database,
-//! the `u64` incarnation, a byte that is 1 for a node, and its token. The server answers with an empty
-//! frame or an `Error`.
+//! the `u64` incarnation, a byte for the [`FramedServiceId`], a byte that is 1 for a node, and its token.
+//! The server answers with an empty frame or an `Error`.
 
 use std::io;
 use std::sync::Arc;
@@ -28,9 +28,21 @@ const HANDSHAKE_CODEC: FrameCodec = FrameCodec { max_body_bytes: 4096 };
 /// An authenticated connection to or from a node of one database. One task must drive both directions.
 pub type FramedConnection = Framed<PeerStream, FrameCodec>;
 
-/// What a port does with its framed connections.
+/// Selects one of a port's framed services. Its number is part of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum FramedServiceId {
+    /// Fetches from a page node, and per-page reads from a log node.
+    PageReads = 1,
+    /// The log's records, from a compute that relays them.
+    Relay = 2,
+}
+
+/// What a port does with the framed connections that name `id`.
 #[derive(Clone)]
 pub struct FramedService {
+    /// The service that clients must name.
+    pub id: FramedServiceId,
     /// The database and incarnation that clients must name.
     pub identity: DatabaseIdentity,
     /// Serves one connection, on the worker that accepted it.
@@ -56,16 +68,17 @@ async fn read_frame(connection: &mut FramedConnection) -> Result<bytes::Bytes> {
 }
 
 impl Transport {
-    /// Opens a framed connection to `address`. The caller bounds the wait.
+    /// Opens a framed connection to `service_id` at `address`. The caller bounds the wait.
     ///
     /// # Errors
     ///
-    /// [`Error::Unauthorized`] or [`Error::Invalid`] if the node refuses the token or `identity`, and
-    /// otherwise [`Error::Unavailable`].
+    /// [`Error::Unauthorized`] or [`Error::Invalid`] if the node refuses the token, `identity` or
+    /// `service_id`, and otherwise [`Error::Unavailable`].
     pub async fn connect_framed(
         &self,
         address: &str,
         identity: DatabaseIdentity,
+        service_id: FramedServiceId,
     ) -> Result<FramedConnection> {
         let stream =
             self.connect_peer(address, Duration::MAX).await.map_err(describe_connection_error)?;
@@ -74,19 +87,20 @@ impl Transport {
         let token = self.credentials().get_token().unwrap_or_default().as_bytes();
         let database = identity.database.0.to_le_bytes();
         let incarnation = identity.incarnation.0.to_le_bytes();
-        let hello = [&database[..], &incarnation, &[self.is_node.into()], token].concat();
+        let hello =
+            [&database[..], &incarnation, &[service_id as u8, self.is_node.into()], token].concat();
         connection.send(&hello[..]).await.map_err(describe_connection_error)?;
         let refusal = read_frame(&mut connection).await?;
         if refusal.is_empty() { Ok(connection) } else { Err(wire::decode_error(&refusal)) }
     }
 
-    /// Starts an accepted `stream`, on a port that serves HTTP beside `service`. Serves a framed
+    /// Starts an accepted `stream`, on a port that serves HTTP beside `services`. Serves a framed
     /// connection, which requires the read-write token, to its end. Returns any other.
     pub async fn divert_framed(
         &self,
         stream: Stream,
         permit: &Arc<ConnectionPermit>,
-        service: Option<FramedService>,
+        services: &[FramedService],
     ) -> Option<HttpConnection> {
         let mut stream = PeerStream::new(stream, Arc::default(), None);
         // An HTTP request starts with its method.
@@ -95,10 +109,10 @@ impl Transport {
             let peer = stream.describe_client();
             negotiate_version(&mut stream, &peer).await.ok()?;
         }
-        if let (FRAMED_MARKER, Some(service)) = (stream.peek_byte().await.ok()?, service) {
+        if stream.peek_byte().await.ok()? == FRAMED_MARKER && !services.is_empty() {
             let stream =
                 PeerStream::new(stream.stream, self.isolation.clone(), Some(permit.clone()));
-            let _ = self.clone().serve_framed(stream, service, Access::ReadWrite).await;
+            let _ = self.clone().serve_framed(stream, services, Access::ReadWrite).await;
             return None;
         }
         Some(HttpConnection { stream, has_version })
@@ -108,34 +122,36 @@ impl Transport {
     pub(crate) async fn serve_framed(
         self,
         stream: PeerStream,
-        service: FramedService,
+        services: &[FramedService],
         required_access: Access,
     ) -> Result<()> {
         let mut connection = Framed::new(stream, HANDSHAKE_CODEC);
         let hello = read_frame(&mut connection).await?;
-        let outcome =
-            self.admit_client(&hello, connection.get_ref(), service.identity, required_access);
-        let refusal = outcome.clone().err().map(|error| wire::Error::from(error).encode_to_vec());
+        let outcome = self.admit_client(&hello, connection.get_ref(), services, required_access);
+        let refusal =
+            outcome.as_ref().err().map(|error| wire::Error::from(error.clone()).encode_to_vec());
         connection
             .send(&refusal.unwrap_or_default()[..])
             .await
             .map_err(describe_connection_error)?;
-        outcome?;
+        let service = outcome?;
         (service.handler)(connection).await;
         Ok(())
     }
 
-    fn admit_client(
+    /// Returns the one of `services` that `hello` names.
+    fn admit_client<'a>(
         &self,
         hello: &[u8],
         stream: &PeerStream,
-        identity: DatabaseIdentity,
+        services: &'a [FramedService],
         required_access: Access,
-    ) -> Result<()> {
+    ) -> Result<&'a FramedService> {
         let describe_length =
             || Error::Invalid(format!("the first frame has {} bytes", hello.len()));
         let (database, rest) = hello.split_first_chunk::<16>().ok_or_else(describe_length)?;
         let (incarnation, rest) = rest.split_first_chunk().ok_or_else(describe_length)?;
+        let (&service_id, rest) = rest.split_first().ok_or_else(describe_length)?;
         let (is_node, token) = rest.split_first().ok_or_else(describe_length)?;
         let access = self.credentials().authenticate(Some(token));
         let access =
@@ -143,8 +159,16 @@ impl Transport {
         if access < required_access {
             return Err(Error::Unauthorized("the connection requires the read-write token".into()));
         }
+        let Some(service) = services.iter().find(|service| service.id as u8 == service_id) else {
+            let ids: Vec<_> = services.iter().map(|service| service.id).collect();
+            return Err(Error::Invalid(format!(
+                "the port has no service_id={service_id}: it serves {ids:?}"
+            )));
+        };
+        let identity = service.identity;
         check_database(database, identity.database)?;
         check_incarnation(Incarnation(u64::from_le_bytes(*incarnation)), identity.incarnation)?;
-        stream.establish(access == Access::ReadWrite && *is_node == 1)
+        stream.establish(access == Access::ReadWrite && *is_node == 1)?;
+        Ok(service)
     }
 }

@@ -24,7 +24,9 @@ pub use contact::{IsolationCause, LastContact};
 pub use credentials::{Access, Credentials};
 pub use delay::{Delay, DelayQueue};
 pub use descriptors::{DescriptorBudget, retry_open};
-pub use framed::{FramedConnection, FramedService, HttpConnection, describe_connection_error};
+pub use framed::{
+    FramedConnection, FramedService, FramedServiceId, HttpConnection, describe_connection_error,
+};
 pub use isolation::PeerStream;
 pub use keepalive::KEEPALIVE_TIMEOUT;
 pub use listener::{

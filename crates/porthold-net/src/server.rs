@@ -154,11 +154,11 @@ impl Transport {
             std::future::ready(match (stream, &framed) {
                 (mut stream, Some(service)) if stream.first_byte == Some(FRAMED_MARKER) => {
                     stream.first_byte = None;
-                    framed_tasks.spawn(transport.clone().serve_framed(
-                        stream,
-                        service.clone(),
-                        Access::ReadOnly,
-                    ));
+                    let transport = transport.clone();
+                    let services = [service.clone()];
+                    framed_tasks.spawn(async move {
+                        transport.serve_framed(stream, &services, Access::ReadOnly).await
+                    });
                     None
                 }
                 (stream, _) => Some(io::Result::Ok(KeepaliveStream::new(stream))),

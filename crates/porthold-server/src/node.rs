@@ -52,9 +52,9 @@ pub trait Node: Send + Sync + 'static {
         None
     }
 
-    /// Returns what the admin port does with framed connections from other nodes.
-    fn get_peer_service(&self) -> Option<FramedService> {
-        None
+    /// Returns the framed services that the admin port offers to other nodes.
+    fn list_peer_services(&self) -> Vec<FramedService> {
+        Vec::new()
     }
 
     /// Receives the nodes of the cluster file after a reload.

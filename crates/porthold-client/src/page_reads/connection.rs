@@ -11,7 +11,9 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use porthold_config::NodeConfig;
 use porthold_core::{Error, LogPosition, Result};
-use porthold_net::{FramedConnection, LazyTimer, Transport, describe_connection_error};
+use porthold_net::{
+    FramedConnection, FramedServiceId, LazyTimer, Transport, describe_connection_error,
+};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
     HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, MAX_BATCH_INTERVAL,
@@ -41,7 +43,8 @@ pub(super) async fn maintain_connection<R: WireRequest>(
     transport: Transport,
 ) {
     loop {
-        let opening = transport.connect_framed(&node.address, lane.identity);
+        let opening =
+            transport.connect_framed(&node.address, lane.identity, FramedServiceId::PageReads);
         let connect_timeout = CONNECT_TIMEOUT + transport.estimate_connect_time(&node.address);
         let error = match tokio::time::timeout(connect_timeout, opening).await {
             Ok(Ok(frames)) => {

@@ -6,7 +6,7 @@ use futures::{SinkExt, StreamExt};
 use porthold_client::PageClient;
 use porthold_config::ClusterSpec;
 use porthold_core::{DatabaseId, Deadline, Error, Lsn, PAGE_SIZE, PageId, PageService, Shard};
-use porthold_net::{FramedConnection, FramedService, Transport};
+use porthold_net::{FramedConnection, FramedService, FramedServiceId, Transport};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
     Progress, ReadReply, ReadRequest, ReplyHeader, ReplyMessage, RequestHeader,
@@ -64,7 +64,11 @@ async fn never_returns_a_late_duplicate_or_damaged_reply() {
         sender.send(Session(connection)).ok();
         Box::pin(async {}) as _
     };
-    let service = FramedService { identity: cluster.get_identity(), handler: Arc::new(handler) };
+    let service = FramedService {
+        id: FramedServiceId::PageReads,
+        identity: cluster.get_identity(),
+        handler: Arc::new(handler),
+    };
     tokio::spawn(async move {
         Transport::default().serve(listener, Routes::default(), Some(service)).await
     });

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
 use porthold_core::{DatabaseIdentity, Error, Lsn, Shard};
-use porthold_net::{Delay, FramedService, Workers};
+use porthold_net::{Delay, FramedService, FramedServiceId, Workers};
 use porthold_protocol::page_reads::{Progress, ReadRequest};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -110,7 +110,11 @@ impl ReadServer {
                 workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
             Box::pin(Session::new(shared.clone(), worker.clone(), shard, connection).run()) as _
         };
-        FramedService { identity: self.0.identity, handler: Arc::new(handler) }
+        FramedService {
+            id: FramedServiceId::PageReads,
+            identity: self.0.identity,
+            handler: Arc::new(handler),
+        }
     }
 
     /// Adds the server's measurements, with names that start with `prefix`.

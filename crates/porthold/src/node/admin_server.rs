@@ -136,9 +136,9 @@ impl AdminServer {
         router: Router,
     ) {
         let Ok(stream) = self.transport.credentials().accept(socket, permit).await else { return };
-        let service = self.role.get_peer_service();
+        let services = self.role.list_peer_services();
         let Some(HttpConnection { stream, has_version }) =
-            self.transport.divert_framed(stream, permit, service).await
+            self.transport.divert_framed(stream, permit, &services).await
         else {
             return;
         };

@@ -10,7 +10,7 @@ use porthold_client::{Client, ClientOptions, LogClient};
 use porthold_cluster::Cluster;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{Deadline, Error, LogService, Lsn, WriterIdentity};
-use porthold_net::{Credentials, Transport};
+use porthold_net::{Credentials, FramedServiceId, Transport};
 use porthold_protocol::log_codec::{FORWARD_HEADER, PacketReader, encode_database, split_packet};
 use porthold_protocol::wire::log_client::LogClient as LogStub;
 use porthold_protocol::wire::{LogMethod, LogRequest, decode_status};
@@ -174,8 +174,14 @@ fn gives_a_read_only_client_no_more_access_through_a_relay_or_a_follower() {
     let unanswered = TcpListener::bind("127.0.0.1:0").unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let address = &config.find_node("replica-0").unwrap().admin_address;
-        writer.connect_framed(address, config.get_identity()).await.unwrap();
-        let refusal = reader.connect_framed(address, config.get_identity()).await.map(drop);
+        writer
+            .connect_framed(address, config.get_identity(), FramedServiceId::Relay)
+            .await
+            .unwrap();
+        let refusal = reader
+            .connect_framed(address, config.get_identity(), FramedServiceId::Relay)
+            .await
+            .map(drop);
         assert!(matches!(refusal, Err(Error::Unauthorized(_))), "{refusal:?}");
 
         for method in [LogMethod::Write, LogMethod::FindCommitIds, LogMethod::ReportDurableLsns] {

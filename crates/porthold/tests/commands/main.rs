@@ -5,6 +5,7 @@ mod bench;
 mod bench_shares;
 mod client_library;
 mod clock_steps;
+mod copy_sources;
 mod data_protection;
 mod deployment;
 mod descriptors;

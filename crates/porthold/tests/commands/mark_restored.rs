@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use porthold_client::admin::{ProcessStatus, call_admin};
 use porthold_client::{Client, ClientOptions, Commit, Error, Lsn, PageId, Session, Slice};
 use porthold_config::ClusterConfig;
-use porthold_net::{Credentials, Transport};
+use porthold_net::{Credentials, FramedServiceId, Transport};
 
 use crate::fixture::{Workspace, parse_slice, retry_until_ok, wait_until};
 use crate::restored_history::{CORE_NODES, DATA, LOG_NODES, copy_disks};
@@ -201,8 +201,13 @@ fn each_restore_needs_a_new_incarnation_and_refuses_callers_of_the_last() {
         let transport = Transport::new(Credentials::load_for_client(&old, &old_path).unwrap());
         let [log, page, primary] =
             ["log-0", "page-0", "primary"].map(|name| old.find_node(name).unwrap());
-        for address in [&log.address, &page.address, &primary.admin_address] {
-            let connection = transport.connect_framed(address, old.get_identity()).await;
+        for (address, service_id) in [
+            (&log.address, FramedServiceId::PageReads),
+            (&page.address, FramedServiceId::PageReads),
+            (&primary.admin_address, FramedServiceId::Relay),
+        ] {
+            let connection =
+                transport.connect_framed(address, old.get_identity(), service_id).await;
             errors.push(connection.map(drop).unwrap_err().to_string());
         }
         let (identity, credentials) = (old.get_identity(), transport.credentials());
