@@ -89,6 +89,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 ## Page service
 
 - [page-store](design/page-store.md): The page service's store of sorted runs.
+- [stored-page-reads](design/stored-page-reads.md): Reading pages from disk by priority, newest run first, through io_uring.
 
 ## Restores, backups and operations
 

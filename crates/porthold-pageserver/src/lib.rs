@@ -4,6 +4,8 @@
 //! `docs/page-service.md` describes the design and the file format.
 
 mod contact;
+mod disk;
+mod fetch;
 mod follower;
 mod listing;
 mod maintenance;

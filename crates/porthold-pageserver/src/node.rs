@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tonic::service::Routes;
 
 use crate::contact::check_log_contact;
+use crate::fetch::FetchHandler;
 use crate::follower::IngestMode;
 use crate::listing::PageLister;
 use crate::maintenance::report_durable_lsn;
@@ -70,8 +71,8 @@ async fn start_page_node(
     let node_count = cluster.list_nodes(Role::Page).count() as f64;
     let capacity = cluster.injection.fetch_rate_limit.map(|total| total as f64 / node_count);
     let delay = cluster.injection.fetch_delay;
-    let server =
-        ReadServer::new(&node.name, cluster.get_identity(), store.clone(), delay, capacity);
+    let handler = Arc::new(FetchHandler::new(store.clone()));
+    let server = ReadServer::new(&node.name, cluster.get_identity(), handler, delay, capacity);
     let reads =
         server.create_shard_service(Some(Shard { index: shard, count: cluster.shard_count }));
     let routes = Routes::new(PageListingServer::new(PageLister(store.clone())))

@@ -5,19 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use porthold_client::LogClient;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{LogService, Result};
 use porthold_net::Transport;
 use porthold_protocol::NodeState;
-use porthold_protocol::page_reads::{ReadReply, ReadRequest};
-use porthold_server::{ReadHandler, ReadServer};
+use porthold_server::ReadServer;
 use tokio::sync::Notify;
 
 use crate::follower::IngestMode;
-use crate::store::{IoMode, Store};
+use crate::store::Store;
 
 /// The open store, which recovery replaces.
 pub(crate) struct CurrentStore(RwLock<Arc<Store>>);
@@ -29,45 +27,6 @@ impl CurrentStore {
 
     pub fn get(&self) -> Arc<Store> {
         self.0.read().clone()
-    }
-
-    fn read_page(&self, request: &ReadRequest, mode: IoMode) -> Result<Option<ReadReply>> {
-        let store = self.get();
-        let Some(image) = store.read_page(request.page, request.high_lsn, mode)? else {
-            return Ok(None);
-        };
-        // Recovery may have replaced the store with an older one since the request was admitted.
-        if image.through_lsn < request.need_lsn {
-            let text = format!("have_lsn={} need_lsn={}", image.through_lsn, request.need_lsn);
-            return Err(porthold_core::Error::Unavailable(text));
-        }
-        let range =
-            usize::from(request.offset)..usize::from(request.offset) + usize::from(request.length);
-        let bytes = match image.bytes.get(range.clone()) {
-            Some([]) => image.bytes,
-            Some(fragment) => Bytes::copy_from_slice(fragment),
-            None => {
-                return Err(porthold_core::Error::Invalid(format!(
-                    "range={range:?} ends past the page"
-                )));
-            }
-        };
-        Ok(Some(ReadReply {
-            low_lsn: image.page_lsn,
-            high_lsn: image.through_lsn,
-            epoch_id: store.find_epoch_id(image.through_lsn)?,
-            bytes,
-        }))
-    }
-}
-
-impl ReadHandler for CurrentStore {
-    fn read(&self, request: &ReadRequest) -> Result<ReadReply> {
-        Ok(self.read_page(request, IoMode::Blocking)?.expect("a blocking read completes"))
-    }
-
-    fn try_read(&self, request: &ReadRequest) -> Option<Result<ReadReply>> {
-        self.read_page(request, IoMode::CachedOnly).transpose()
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use porthold_core::{Error, Result};
 use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
-use porthold_server::{ReadHandler, ReadServer};
+use porthold_server::{ReadAttempt, ReadHandler, ReadServer};
 
 use crate::index::ChangePlan;
 use crate::shared::Shared;
@@ -72,6 +72,18 @@ impl Handler {
 }
 
 impl ReadHandler for Handler {
+    fn start_read(&self, request: &ReadRequest) -> Result<ReadAttempt> {
+        if let Some(outcome) = self.try_read(request) {
+            return outcome.map(ReadAttempt::Finished);
+        }
+        let handler = Self(self.0.clone());
+        let request = *request;
+        let read = move || handler.read(&request).map(ReadAttempt::Finished);
+        Ok(ReadAttempt::Deferred(Box::pin(porthold_net::run_blocking(read))))
+    }
+}
+
+impl Handler {
     fn read(&self, request: &ReadRequest) -> Result<ReadReply> {
         self.check_request(request)?;
         let shared = &self.0;

@@ -17,6 +17,7 @@ use tempfile::NamedTempFile;
 use super::ShardIdentity;
 use super::run::Run;
 use super::run_index::RunIndex;
+use crate::disk::ImmutableFile;
 
 const RUN_EXTENSION: &str = "run";
 const DAMAGED_EXTENSION: &str = "damaged";
@@ -323,6 +324,6 @@ impl PendingFile<'_> {
         let file = self.writer.into_inner().persist(directory.locate_run(&index));
         let file = file.map_err(|error| directory.describe_io_error(error.error))?;
         directory.sync_names()?;
-        Ok(Run::new(file, index, self.size_bytes))
+        Ok(Run::new(ImmutableFile::new(file, self.size_bytes), index, self.size_bytes))
     }
 }

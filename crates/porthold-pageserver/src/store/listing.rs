@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Error, Lsn, PageId, PageRange, Result};
 
+use super::block_scanner::BlockScanner;
 use super::discards::AlignedRange;
 use super::entry::Entry;
 use super::run::Block;
-use super::{IoMode, Layers, Store};
+use super::{Layers, Store};
 
 impl Store {
     /// Returns the lowest `limit` pages, from `first_page`, that have a change at any LSN. Blocks.
@@ -33,11 +34,11 @@ impl Store {
             }
             true
         };
-        let mut buffer = Vec::new();
         'runs: for run in &layers.runs {
-            for block in run.find_block(first_page, Lsn(0)).unwrap_or(0)..run.count_blocks() {
-                run.read_block(block, IoMode::Blocking, &mut buffer)?;
-                let mut entries = Block::parse(&buffer)?.entries;
+            let mut scanner =
+                BlockScanner::new(run, run.find_block(first_page, Lsn(0)).unwrap_or(0));
+            while let Some(block) = scanner.read_next_block()? {
+                let mut entries = Block::parse(block)?.entries;
                 while let Some(entry) = Entry::split_first(&mut entries)? {
                     if !offer_page(entry.page) {
                         continue 'runs;

@@ -123,17 +123,23 @@ impl Partition {
         Ok(())
     }
 
-    /// Applies the entries of `page` through `lsn`, and returns the LSN of the last.
-    fn apply(&self, page: PageId, lsn: Lsn, image: &mut [u8]) -> Result<Option<Lsn>> {
+    /// Calls `visit` with the patches of `page` through `lsn`, oldest first, and returns the LSN of
+    /// the last.
+    fn visit_patches(
+        &self,
+        page: PageId,
+        lsn: Lsn,
+        mut visit: impl FnMut(PatchView<'_>),
+    ) -> Result<Option<Lsn>> {
         let Some(&slot) = self.slots.get(&page) else { return Ok(None) };
         if let Slot::Several(index) = slot {
-            let entries = self.histories[index as usize].apply_checkpoint(lsn, image);
-            return visit_patches(entries, page, lsn, |patch| patch.apply_to_slice(0, image));
+            let entries = self.histories[index as usize].visit_checkpoint(lsn, &mut visit);
+            return visit_patches(entries, page, lsn, visit);
         }
         let mut entry_lsn = None;
         self.visit_entries(page, slot, |entry| {
             if entry.lsn <= lsn {
-                PatchView::parse(entry.patch)?.apply_to_slice(0, image);
+                visit(PatchView::parse(entry.patch)?);
                 entry_lsn = Some(entry.lsn);
             }
             Ok(())
@@ -175,14 +181,14 @@ impl History {
         Ok(())
     }
 
-    /// Applies the last checkpoint that a read at `lsn` can use, and returns the entries after it.
-    fn apply_checkpoint(&self, lsn: Lsn, image: &mut [u8]) -> &[u8] {
+    /// Visits the last checkpoint that a read at `lsn` can use, and returns the entries after it.
+    fn visit_checkpoint(&self, lsn: Lsn, visit: impl FnOnce(PatchView<'_>)) -> &[u8] {
         let usable_count =
             self.checkpoints.partition_point(|checkpoint| checkpoint.next_lsn <= lsn);
         let Some(checkpoint) = self.checkpoints[..usable_count].last() else {
             return &self.entries;
         };
-        checkpoint.patch.view().apply_to_slice(0, image);
+        visit(checkpoint.patch.view());
         &self.entries[checkpoint.offset..]
     }
 }
@@ -249,9 +255,12 @@ impl Memtable {
         Ok(())
     }
 
-    pub fn apply(&self, builder: &mut PageBuilder) -> Result<()> {
+    pub fn add_layer(&self, builder: &mut PageBuilder) -> Result<()> {
         let (page, lsn) = (builder.page, builder.through_lsn);
-        let entry_lsn = self.find_partition(page).read().apply(page, lsn, &mut builder.image)?;
+        let entry_lsn = self
+            .find_partition(page)
+            .read()
+            .visit_patches(page, lsn, |patch| builder.add_patch(patch))?;
         builder.finish_layer(entry_lsn, self.discards.read().find_last(page, lsn));
         Ok(())
     }

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use porthold_core::{Lsn, PageId, Result};
 
 use super::MEMTABLE_BYTES;
+use super::block_scanner::BlockScanner;
 use super::entry::Entry;
 use super::overwrite::is_page_overwritten;
-use super::run::{Block, IoMode, Run};
+use super::run::{Block, Run};
 use super::run_writer::RunWriter;
 
 /// Runs count as at least this large, so that tiny ones merge by number.
@@ -126,23 +127,28 @@ pub(super) fn merge_entries(
 
 /// Reads a run's entries in order. It skips checkpoints, which the writer computes afresh.
 struct Cursor<'a> {
-    run: &'a Run,
-    next_block: usize,
-    block: Vec<u8>,
-    /// The position in `block` of the next entry, and its page.
+    scanner: BlockScanner<'a>,
+    /// Those of the current block.
+    entries: Vec<u8>,
+    /// The position in `entries` of the next entry, and its page.
     offset: usize,
     next_page: Option<PageId>,
 }
 
 impl<'a> Cursor<'a> {
     fn open(run: &'a Run) -> Result<Self> {
-        let mut cursor = Self { run, next_block: 0, block: Vec::new(), offset: 0, next_page: None };
+        let mut cursor = Self {
+            scanner: BlockScanner::new(run, 0),
+            entries: Vec::new(),
+            offset: 0,
+            next_page: None,
+        };
         cursor.find_next_page()?;
         Ok(cursor)
     }
 
     fn move_entry(&mut self, push: impl FnOnce(Entry<'_>) -> Result<()>) -> Result<()> {
-        if let Some(entry) = Entry::split_first(&mut &self.block[self.offset..])? {
+        if let Some(entry) = Entry::split_first(&mut &self.entries[self.offset..])? {
             self.offset += entry.count_bytes();
             push(entry)?;
         }
@@ -150,12 +156,14 @@ impl<'a> Cursor<'a> {
     }
 
     fn find_next_page(&mut self) -> Result<()> {
-        while self.offset == self.block.len() && self.next_block < self.run.count_blocks() {
-            self.run.read_block(self.next_block, IoMode::Blocking, &mut self.block)?;
-            self.next_block += 1;
-            self.offset = self.block.len() - Block::parse(&self.block)?.entries.len();
+        while self.offset == self.entries.len()
+            && let Some(block) = self.scanner.read_next_block()?
+        {
+            Block::parse(block)?.entries.clone_into(&mut self.entries);
+            self.offset = 0;
         }
-        self.next_page = Entry::split_first(&mut &self.block[self.offset..])?.map(|next| next.page);
+        self.next_page =
+            Entry::split_first(&mut &self.entries[self.offset..])?.map(|next| next.page);
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 //! The store starts no threads. Its caller drives [`Store::flush`] and [`Store::merge`], which
 //! block, and which never hold a lock that a read needs while they do I/O.
 
+mod block_scanner;
 mod compaction;
 mod directory;
 mod discards;
@@ -14,13 +15,13 @@ mod listing;
 mod memtable;
 mod merge;
 mod overwrite;
+mod page_read;
 mod reserve;
 mod run;
 mod run_index;
 mod run_writer;
 #[cfg(test)]
 mod tests;
-mod uncached;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -32,13 +33,12 @@ use std::time::Instant;
 use parking_lot::{Mutex, RwLock};
 use porthold_config::ClusterConfig;
 use porthold_core::{
-    DatabaseId, EpochId, Error, Lineage, LogPosition, Lsn, PageId, PageImage, Result, ShardBatch,
+    DatabaseId, EpochId, Error, Lineage, LogPosition, Lsn, PAGE_SIZE, PageId, Result, ShardBatch,
     ShardEntry,
 };
 use porthold_protocol::log_codec::decode_epochs;
 use porthold_protocol::page_reads::Progress;
 use porthold_protocol::wire::ShardName;
-use smallvec::SmallVec;
 
 use self::directory::Directory;
 pub(crate) use self::directory::PendingFile;
@@ -46,9 +46,10 @@ pub(crate) use self::export::RunExport;
 pub(crate) use self::import::RunImport;
 use self::layer::PageBuilder;
 use self::memtable::Memtable;
+pub(crate) use self::page_read::{PageRead, ReadStep};
 use self::reserve::Reserve;
 use self::run::Block;
-pub(crate) use self::run::{IoMode, Run};
+pub(crate) use self::run::Run;
 use self::run_index::RunIndex;
 
 /// A memtable of this size is frozen and flushed.
@@ -262,54 +263,6 @@ impl Store {
         self.layers.read().runs.iter().any(|run| run.is_damaged.load(Relaxed))
     }
 
-    /// Returns `page` as of the lower of `request_lsn` and the applied LSN, or `None` if `mode`
-    /// prevented reading it.
-    pub fn read_page(
-        &self,
-        page: PageId,
-        request_lsn: Lsn,
-        mode: IoMode,
-    ) -> Result<Option<PageImage>> {
-        if page.0 >= self.cluster.page_count || !self.is_owned(page) {
-            let (page_count, shard) = (self.cluster.page_count, self.directory.identity.shard);
-            let text = format!("page {page} is not in shard {shard} of {page_count} pages");
-            return Err(Error::Invalid(text));
-        }
-        // The horizon is read after the layers, so none of them has folded a version above it. Nor
-        // has any folded past its own end, so reading at the layers' end is exact.
-        let layers = self.layers.read().clone();
-        let horizon = Lsn(self.horizon.load(Relaxed));
-        if request_lsn < horizon {
-            return Err(Error::TooOld { lsn: request_lsn, horizon });
-        }
-        let lsn = request_lsn.min(layers.get_active().get_end_lsn());
-        // Probing every filter in one loop overlaps their cache misses.
-        let candidates: SmallVec<[bool; MAX_RUNS]> =
-            layers.runs.iter().map(|run| run.index.filter.may_contain(page.0)).collect();
-        let mut builder = PageBuilder::new(page, lsn, self.cluster.fill_seed);
-        let mut buffer = Vec::new();
-        for (run, is_candidate) in layers.runs.iter().zip(candidates) {
-            if let Some(end) = run.index.required_end.filter(|end| end.lsn > lsn) {
-                return Err(Error::Unavailable(format!("need_lsn={} have_lsn={lsn}", end.lsn)));
-            }
-            let mut entry_lsn = None;
-            if is_candidate
-                && run.index.start_lsn < lsn
-                && let Some(block) = run.find_block(page, lsn)
-            {
-                if !run.read_block(block, mode, &mut buffer)? {
-                    return Ok(None);
-                }
-                entry_lsn = Block::parse(&buffer)?.apply(page, lsn, &mut builder.image)?;
-            }
-            builder.finish_layer(entry_lsn, run.index.discards.find_last(page, lsn));
-        }
-        for memtable in &layers.memtables {
-            memtable.apply(&mut builder)?;
-        }
-        Ok(Some(builder.finish()))
-    }
-
     /// Returns whether the store can take another batch within its bounds.
     pub fn has_room(&self) -> bool {
         let layers = self.layers.read();
@@ -473,9 +426,10 @@ pub fn fuzz_run_parsers(bytes: &[u8]) {
     let first_page =
         Block::parse(bytes).ok().and_then(|block| block.entries.first_chunk().copied());
     let page = PageId(first_page.map_or(0, u64::from_le_bytes));
-    let mut builder = PageBuilder::new(page, Lsn(u64::MAX), None);
-    let applied =
-        Block::parse(bytes).and_then(|block| block.apply(page, Lsn(u64::MAX), &mut builder.image));
+    let mut builder = PageBuilder::new(page, Lsn(u64::MAX), 0..PAGE_SIZE);
+    let applied = Block::parse(bytes).and_then(|block| {
+        block.visit_patches(page, Lsn(u64::MAX), |patch| builder.add_patch(patch))
+    });
     for index in (3..=run::RUN_FORMAT.version).flat_map(|version| RunIndex::decode(bytes, version))
     {
         index.filter.may_contain(page.0);
@@ -488,4 +442,5 @@ pub fn fuzz_run_parsers(bytes: &[u8]) {
         let discard_lsn = index.discards.collect(index.horizon).find_last(page, Lsn(u64::MAX));
         builder.finish_layer(applied.clone().unwrap_or(None), discard_lsn);
     }
+    builder.finish(None);
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use porthold_core::{Lsn, PAGE_SIZE, PageId, Patch, PatchView, Result};
 use porthold_server::yield_cpu_if_due;
 
-use super::run::{Block, IoMode, Run};
+use super::run::{Block, Run};
 
 /// Returns whether `later_runs` change `page`, in every byte that its entries in `runs` do.
 pub(super) fn is_page_overwritten(
@@ -46,7 +46,7 @@ fn add_written_ranges(
     let max_lsn = Lsn(u64::MAX);
     let block = run.index.filter.may_contain(page.0).then(|| run.find_block(page, max_lsn));
     let Some(block) = block.flatten() else { return Ok(false) };
-    run.read_block(block, IoMode::Blocking, buffer)?;
+    run.read_block(block, buffer)?;
     let add_patch = |patch: PatchView<'_>| match patch.is_zeroing() {
         true => ranges.write(0, &[0; PAGE_SIZE]),
         false => ranges.fold(patch),

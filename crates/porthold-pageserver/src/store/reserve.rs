@@ -14,7 +14,7 @@ use super::entry::Entry;
 use super::memtable::Memtable;
 use super::merge::is_worth_collecting;
 use super::overwrite::is_page_overwritten;
-use super::run::{Block, IoMode, Run};
+use super::run::{Block, Run};
 
 /// The folded size of the runs is estimated from this many pages.
 const SAMPLE_COUNT: u32 = 512;
@@ -220,7 +220,7 @@ fn find_page_at(run: &Run, offset: u64, buffer: &mut Vec<u8>) -> Result<Option<P
     else {
         return Ok(None);
     };
-    run.read_block(block, IoMode::Blocking, buffer)?;
+    run.read_block(block, buffer)?;
     let mut entries = Block::parse(buffer)?.entries;
     while let Some(entry) = Entry::split_first(&mut entries)? {
         if locations[block].offset + (buffer.len() - entries.len()) as u64 > offset {
@@ -242,11 +242,11 @@ fn measure_kept_share(runs: &[Arc<Run>], page: PageId, buffer: &mut Vec<u8>) -> 
             let first_block = run.find_block(page, Lsn(0)).unwrap_or(0);
             if first_block < last_block {
                 let locations = &run.index.block_locations;
-                run.read_block(first_block, IoMode::Blocking, buffer)?;
+                run.read_block(first_block, buffer)?;
                 stored_bytes += count_page_bytes(buffer, page)?
                     + (locations[last_block].offset - locations[first_block + 1].offset);
             }
-            run.read_block(last_block, IoMode::Blocking, buffer)?;
+            run.read_block(last_block, buffer)?;
             stored_bytes += count_page_bytes(buffer, page)?;
             let block = Block::parse(buffer)?;
             kept_lsn = block.visit_patches(page, max_lsn, |patch| folded.fold(patch))?.or(kept_lsn);

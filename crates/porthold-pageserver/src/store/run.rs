@@ -6,7 +6,6 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,12 +14,12 @@ use parking_lot::Mutex;
 use porthold_core::{
     DatabaseId, Error, FileFormat, Lsn, PageId, PatchView, Result, compute_checksum,
 };
-use porthold_server::read_cached;
 
 use super::ShardIdentity;
+use super::block_scanner::BlockScanner;
 use super::entry::visit_patches;
 use super::run_index::RunIndex;
-use super::uncached::read_uncached;
+use crate::disk::{AlignedBuffer, DiskReader, ImmutableFile};
 
 pub(super) const RUN_FORMAT: FileFormat = FileFormat { magic: *b"PORTPRUN", version: 4 };
 /// The `u64` offset of the index, its `u32` checksum, and a `u32` checksum of those two.
@@ -30,18 +29,9 @@ const VERIFIED_STEP_BYTES: u64 = 4 << 20;
 /// It verifies at most this many blocks.
 const VERIFIED_STEP_BLOCKS: usize = 512;
 
-/// Whether a read may wait for the disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IoMode {
-    /// It may.
-    Blocking,
-    /// It fails unless the data is in the kernel's page cache.
-    CachedOnly,
-}
-
 #[derive(Debug)]
 pub(crate) struct Run {
-    file: File,
+    file: ImmutableFile,
     pub(super) index: RunIndex,
     pub size_bytes: u64,
     /// Set once a block is missing or has a wrong checksum, or has stayed unreadable.
@@ -55,7 +45,7 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub(super) fn new(file: File, index: RunIndex, size_bytes: u64) -> Self {
+    pub(super) fn new(file: ImmutableFile, index: RunIndex, size_bytes: u64) -> Self {
         Self {
             file,
             index,
@@ -73,6 +63,7 @@ impl Run {
     /// if it is not of this shard.
     pub(super) fn load(file: File, identity: ShardIdentity) -> Result<Self> {
         let size_bytes = file.metadata().map_err(describe_unreadable)?.len();
+        let file = ImmutableFile::new(file, size_bytes);
         let (index_bytes, version) = read_index_bytes(&file, size_bytes, identity.database)?;
         let index = RunIndex::decode(&index_bytes, version)?;
         if (index.shard, index.shard_count) != (identity.shard, identity.shard_count) {
@@ -113,13 +104,13 @@ impl Run {
         let count = rest.partition_point(|block| block.offset < start + VERIFIED_STEP_BYTES);
         let blocks = &rest[..count.min(VERIFIED_STEP_BLOCKS)];
         let range = start..start + blocks.iter().map(|block| u64::from(block.length)).sum::<u64>();
-        let bytes = read_uncached(&self.file, range.clone())
+        let bytes = self
+            .file
+            .read_uncached(range.clone())
             .map_err(|error| self.record_read_error(range, error))?;
-        for block in blocks {
-            let block_bytes = &bytes[(block.offset - start) as usize..][..block.length as usize];
-            if compute_checksum(block_bytes) != block.checksum {
-                return Err(self.mark_damaged(format!("checksum mismatch at {}", block.offset)));
-            }
+        for (block, location) in (first_block..).zip(blocks) {
+            let offset = (location.offset - start) as usize;
+            self.verify_block(block, &bytes[offset..][..location.length as usize])?;
         }
         Ok(first_block + blocks.len())
     }
@@ -136,10 +127,10 @@ impl Run {
     /// Evicts the file from the kernel's cache, which may hold damage that the device does not, and
     /// verifies every block as fetches read it.
     pub(super) fn reload_all_blocks(&self) -> Result<()> {
-        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
-        let mut buffer = Vec::new();
-        (0..self.count_blocks())
-            .try_for_each(|block| self.read_block(block, IoMode::Blocking, &mut buffer).map(drop))
+        self.file.evict_from_cache();
+        let mut scanner = BlockScanner::new(self, 0);
+        while scanner.read_next_block()?.is_some() {}
+        Ok(())
     }
 
     /// Returns whether a read had an I/O error, and no retry has succeeded.
@@ -150,7 +141,7 @@ impl Run {
     /// Repeats the read that had an I/O error.
     pub fn retry_failed_read(&self) -> io::Result<()> {
         let range = self.failed_range.lock().clone();
-        range.map(|range| read_uncached(&self.file, range)).transpose()?;
+        range.map(|range| self.file.read_uncached(range)).transpose()?;
         *self.failed_range.lock() = None;
         Ok(())
     }
@@ -164,19 +155,42 @@ impl Run {
         describe_unreadable(error)
     }
 
-    /// Reads a block into `buffer` and verifies it. Returns false if `mode` prevented that.
-    pub fn read_block(&self, block: usize, mode: IoMode, buffer: &mut Vec<u8>) -> Result<bool> {
+    /// Reads a block into `buffer` and verifies it. Blocks.
+    pub fn read_block(&self, block: usize, buffer: &mut Vec<u8>) -> Result<()> {
         let location = self.index.block_locations[block];
         buffer.resize(location.length as usize, 0);
-        if mode == IoMode::Blocking {
-            self.read_bytes(location.offset, buffer)?;
-        } else if !read_cached(&self.file, location.offset, buffer) {
+        self.read_bytes(location.offset, buffer)?;
+        self.verify_block(block, buffer)
+    }
+
+    /// As [`Self::read_block`], or returns false if the block is not in the kernel's page cache.
+    pub fn read_cached_block(&self, block: usize, buffer: &mut Vec<u8>) -> Result<bool> {
+        let location = self.index.block_locations[block];
+        buffer.resize(location.length as usize, 0);
+        if !self.file.read_cached(location.offset, buffer) {
             return Ok(false);
         }
-        if compute_checksum(buffer) != location.checksum {
+        self.verify_block(block, buffer).map(|()| true)
+    }
+
+    /// Reads a block that is not in the kernel's page cache, and verifies it.
+    pub async fn read_device_block(
+        &self,
+        block: usize,
+        disk: &DiskReader,
+    ) -> Result<AlignedBuffer> {
+        let range = self.index.block_locations[block].get_range();
+        let outcome = disk.read_range(&self.file, range.clone()).await;
+        let bytes = outcome.map_err(|error| self.record_read_error(range, error))?;
+        self.verify_block(block, &bytes).map(|()| bytes)
+    }
+
+    pub(super) fn verify_block(&self, block: usize, bytes: &[u8]) -> Result<()> {
+        let location = self.index.block_locations[block];
+        if compute_checksum(bytes) != location.checksum {
             return Err(self.mark_damaged(format!("checksum mismatch at {}", location.offset)));
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Returns the only block that can hold the last entry of `page` at or below `lsn`.
@@ -206,12 +220,8 @@ impl<'a> Block<'a> {
         Ok(Self { checkpoint, entries })
     }
 
-    /// Applies the run's entries of `page` through `lsn`, and returns the LSN of the last.
-    pub fn apply(&self, page: PageId, lsn: Lsn, image: &mut [u8]) -> Result<Option<Lsn>> {
-        self.visit_patches(page, lsn, |patch| patch.apply_to_slice(0, image))
-    }
-
-    /// Calls `visit` with the patches that [`Self::apply`] applies.
+    /// Calls `visit` with the run's patches of `page` through `lsn`, oldest first, and returns the
+    /// LSN of the last.
     pub fn visit_patches(
         &self,
         page: PageId,
@@ -233,8 +243,12 @@ pub(super) fn encode_trailer(index_offset: u64, index_checksum: u32) -> Vec<u8> 
 }
 
 /// Verifies the header, index and trailer on the device. Returns the index and the file's version.
-fn read_index_bytes(file: &File, size_bytes: u64, database: DatabaseId) -> Result<(Vec<u8>, u32)> {
-    let read_range = |range| read_uncached(file, range).map_err(describe_unreadable);
+fn read_index_bytes(
+    file: &ImmutableFile,
+    size_bytes: u64,
+    database: DatabaseId,
+) -> Result<(AlignedBuffer, u32)> {
+    let read_range = |range| file.read_uncached(range).map_err(describe_unreadable);
     let header = read_range(0..FileFormat::HEADER_BYTES as u64)?;
     let format = RUN_FORMAT.select_version(&header);
     format.check_header(&header, database)?;
@@ -243,7 +257,7 @@ fn read_index_bytes(file: &File, size_bytes: u64, database: DatabaseId) -> Resul
     let mut fields = &trailer[..];
     let (index_offset, checksum) = (fields.get_u64_le(), fields.get_u32_le());
     // Checked first, so that a damaged offset never sizes an allocation.
-    if trailer != encode_trailer(index_offset, checksum) {
+    if *trailer != encode_trailer(index_offset, checksum) {
         return Err(Error::Corrupt("trailer checksum mismatch".into()));
     }
     let index_bytes = read_range(index_offset..index_end)?;

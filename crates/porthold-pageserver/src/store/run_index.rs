@@ -1,5 +1,7 @@
 //! The index at the end of a run file, which stays in memory. `docs/page-service.md` has the layout.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut, TryGetError};
 use porthold_core::{
     BloomFilter, EpochId, Error, FileFormat, Lineage, LogPosition, Lsn, PageId, Result,
@@ -20,6 +22,12 @@ pub(super) struct BlockLocation {
     pub length: u32,
     /// Kept apart from the block, so that a misplaced or stale block fails it too.
     pub checksum: u32,
+}
+
+impl BlockLocation {
+    pub fn get_range(self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.length)
+    }
 }
 
 #[derive(Debug)]
@@ -49,7 +57,7 @@ impl RunIndex {
     /// Returns the offset of the end of the last block.
     pub fn get_blocks_end(&self) -> u64 {
         let last = self.block_locations.last();
-        last.map_or(FileFormat::HEADER_BYTES as u64, |block| block.offset + u64::from(block.length))
+        last.map_or(FileFormat::HEADER_BYTES as u64, |block| block.get_range().end)
     }
 
     /// Returns the memory that the block list, the filter and the discards take.

@@ -137,7 +137,13 @@ struct BlockWriter<'a> {
 impl BlockWriter<'_> {
     fn push(&mut self, entry: Entry<'_>) -> Result<()> {
         let entry_bytes = self.block.len() - self.entries_offset;
-        if self.block.is_empty() || is_checkpoint_due(entry_bytes, Some(&self.checkpoint)) {
+        let is_full = if self.last_page == Some(entry.page) {
+            is_checkpoint_due(entry_bytes, Some(&self.checkpoint))
+        } else {
+            // A new page needs no checkpoint, and its readers should not pay for this block's.
+            is_checkpoint_due(self.block.len(), None)
+        };
+        if self.block.is_empty() || is_full {
             self.start_block(entry)?;
         }
         if self.last_page.replace(entry.page) != Some(entry.page) {

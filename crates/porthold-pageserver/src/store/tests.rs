@@ -1,9 +1,11 @@
 use std::fs;
+use std::ops::Range;
 use std::path::PathBuf;
 
 use porthold_config::ClusterSpec;
-use porthold_core::{LogService, PAGE_SIZE, PageRange, fill_initial_page};
+use porthold_core::{LogService, PAGE_SIZE, PageImage, PageRange, fill_initial_page};
 use porthold_memory::MemoryLog;
+use porthold_protocol::page_reads::ReadReply;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -69,7 +71,29 @@ impl Fixture {
     }
 
     fn read(&self, page: u64, lsn: Lsn) -> Result<PageImage> {
-        self.store.read_page(PageId(page), lsn, IoMode::Blocking).map(Option::unwrap)
+        self.read_range(page, lsn, 0..PAGE_SIZE).map(|(image, _)| image)
+    }
+
+    /// Returns the image of `range`, and the number of blocks that were read for it.
+    fn read_range(&self, page: u64, lsn: Lsn, range: Range<usize>) -> Result<(PageImage, usize)> {
+        let page = PageId(page);
+        let mut read = self.store.start_read(page, lsn, range.clone())?;
+        let mut buffer = Vec::new();
+        let mut block_count = 0;
+        loop {
+            match read.find_next_step() {
+                ReadStep::ReadBlock(run, block) => {
+                    run.read_block(block, &mut buffer)?;
+                    read.add_block(&buffer)?;
+                    block_count += 1;
+                }
+                ReadStep::Restart => read = self.store.start_read(page, lsn, range.clone())?,
+                ReadStep::Finished(ReadReply { low_lsn, high_lsn, bytes, .. }) => {
+                    let image = PageImage { page, page_lsn: low_lsn, through_lsn: high_lsn, bytes };
+                    return Ok((image, block_count));
+                }
+            }
+        }
     }
 
     /// Checks every version, at its own LSN and at the one before.
@@ -88,6 +112,11 @@ impl Fixture {
                 let expected_lsns = (*page_lsn, lsn.min(self.log.end_lsn()));
                 assert_eq!((actual.page_lsn, actual.through_lsn), expected_lsns, "page={page}");
                 assert!(actual.bytes == *image, "wrong bytes: page={page} lsn={lsn}");
+                // The model's writes are densest in the first 100 bytes.
+                let start = lsn.0 as usize % 70;
+                let range = start..start + 1 + lsn.0 as usize % 61;
+                let (fragment, _) = self.read_range(page, lsn, range.clone()).unwrap();
+                assert_eq!((fragment.page_lsn, &fragment.bytes[..]), (*page_lsn, &image[range]));
             }
         }
     }
@@ -250,6 +279,50 @@ fn reads_a_hot_page_from_one_small_block() {
 }
 
 #[test]
+fn reads_no_run_below_the_one_that_completes_the_requested_bytes() {
+    let mut fixture = Fixture::new();
+    let image = [7; PAGE_SIZE];
+    let lsns = [0..PAGE_SIZE, 0..8, 0..PAGE_SIZE, 8..PAGE_SIZE, 0..8, 4..64].map(|range| {
+        let lsn = fixture.commit(&[], &[(1, range.start, &image[range])]);
+        fixture.store.flush().unwrap();
+        lsn
+    });
+    let count_blocks = |fixture: &Fixture, lsn, range| fixture.read_range(1, lsn, range).unwrap().1;
+    assert_eq!(lsns.map(|lsn| count_blocks(&fixture, lsn, 0..PAGE_SIZE)), [1, 2, 1, 2, 2, 3]);
+    assert_eq!(lsns.map(|lsn| count_blocks(&fixture, lsn, 0..8)), [1, 1, 1, 2, 1, 2]);
+
+    let lsn = fixture.commit(&[PageRange { first: PageId(1), count: 1 }], &[]);
+    fixture.store.flush().unwrap();
+    assert_eq!(count_blocks(&fixture, lsn, 0..PAGE_SIZE), 0);
+    let lsn = fixture.commit(&[], &[(1, 0, &image)]);
+    assert_eq!(count_blocks(&fixture, lsn, 0..PAGE_SIZE), 0);
+    fixture.check_versions();
+}
+
+#[test]
+fn a_waiting_read_keeps_no_run_and_restarts_after_a_merge() {
+    let mut fixture = Fixture::new();
+    let [.., lsn] = fixture.write_three_runs();
+    let mut read = fixture.store.start_read(PageId(1), lsn, 0..PAGE_SIZE).unwrap();
+    assert!(matches!(read.find_next_step(), ReadStep::ReadBlock(..)));
+    fixture.store.merge_runs(&fixture.store.list_runs(), &[], Lsn(0)).unwrap();
+    assert!(matches!(read.find_next_step(), ReadStep::Restart));
+}
+
+#[test]
+fn a_block_holds_the_whole_image_of_one_page_at_most() {
+    let mut fixture = Fixture::new();
+    for page in 0..MODEL_PAGES {
+        fixture.commit(&[], &[(page, 0, &[1; PAGE_SIZE])]);
+        fixture.commit(&[], &[(page, 0, &[2; 64])]);
+    }
+    fixture.store.flush().unwrap();
+    let blocks = &fixture.store.list_runs()[0].index.block_locations;
+    assert!(blocks.iter().all(|block| (block.length as usize) < PAGE_SIZE + 200), "{blocks:?}");
+    fixture.check_versions();
+}
+
+#[test]
 fn disk_use_levels_off_under_a_moving_horizon() {
     let mut fixture = Fixture::new();
     let mut flush_lsns = Vec::new();
@@ -329,7 +402,7 @@ fn parsers_survive_every_truncation_and_changed_byte() {
     fixture.write_three_runs();
     let run = &fixture.store.list_runs()[0];
     let mut block = Vec::new();
-    run.read_block(0, IoMode::Blocking, &mut block).unwrap();
+    run.read_block(0, &mut block).unwrap();
     for original in [run.index.encode(), block] {
         for offset in 0..original.len() {
             fuzz_run_parsers(&original[..offset]);

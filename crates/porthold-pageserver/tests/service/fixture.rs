@@ -92,7 +92,8 @@ impl Service {
             ),
             reference: MemoryPages::new(&log, cluster.fill_seed),
             processes: listeners.iter().map(|_| None).collect(),
-            directory: TempDir::new().unwrap(),
+            // Unlike a tmpfs, this file system can evict a run from the page cache.
+            directory: TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
             cluster,
             log,
             listeners,

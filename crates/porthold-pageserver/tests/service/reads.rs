@@ -6,7 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use porthold_config::DelayRange;
 use porthold_core::{
-    Deadline, Error, Lsn, PageId, PageRequest, PageService, Pin, Priority, Retention,
+    Deadline, Error, Lsn, PAGE_SIZE, PageId, PageRequest, PageService, Pin, Priority, Retention,
 };
 use porthold_protocol::AdminCommand::{HoldLag, StopIngest};
 
@@ -26,6 +26,30 @@ async fn serves_exact_versions_from_every_shard_and_both_copies() {
     assert_eq!(service.fetch(389_999_999, second_lsn).await.unwrap().page_lsn, Lsn(0));
     assert!(matches!(service.fetch(390_000_000, second_lsn).await, Err(Error::Invalid(_))));
     assert!((0..6).all(|index| service.get_metric(index, "fetches_served_total") > 0));
+}
+
+#[tokio::test]
+async fn serves_pages_from_runs_that_are_not_in_the_page_cache() {
+    let service = Service::start(|spec| spec.copy_count = 1).await;
+    for page in 0..300 {
+        service.log.commit_writes(&[(page, 0, &[page as u8; PAGE_SIZE])]);
+    }
+    let mut lsns = Vec::new();
+    for page_count in [0, 200] {
+        let lsn = service.write_pages(page_count);
+        wait_until(|| service.get_metric(0, "durable_lsn") == lsn.0).await;
+        lsns.push(lsn);
+    }
+    for lsn in lsns {
+        for entry in std::fs::read_dir(service.locate_directory(0)).unwrap() {
+            // A merge may have removed the file.
+            if let Ok(file) = std::fs::File::open(entry.unwrap().path()) {
+                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            }
+        }
+        service.check_pages(300, lsn).await;
+    }
+    assert!(service.get_metric(0, "fetches_blocking_total") > 0);
 }
 
 #[tokio::test]

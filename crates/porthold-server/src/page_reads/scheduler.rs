@@ -3,11 +3,12 @@
 //! A read passes two [`FairQueue`]s: its worker's, for the processor, and the node's, for storage if
 //! the data is not in memory. With an injected rate, the workers share their queue.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use porthold_core::{Priority, Result};
 use porthold_protocol::page_reads::{ReadReply, ReadRequest, ReplyMessage};
@@ -17,11 +18,12 @@ use tokio::time::Instant;
 use super::capacity::Capacity;
 use super::fair_queue::FairQueue;
 use super::server::Shared;
+use super::{DeferredRead, ReadAttempt};
 
 /// Reads between two yields, so that a burst delays no reply that is due by more than about 0.5 ms.
 const READS_PER_TURN: usize = 48;
-/// Reads that wait for the disk at once. Each takes a thread, and prefetches leave half of them.
-const MAX_BLOCKING_READS: usize = 64;
+/// Reads that wait for the disk at once. Each takes a slot, and prefetches leave half of them.
+const STORAGE_SLOT_COUNT: usize = 64;
 const CAPACITY_RETRY_INTERVAL: Duration = Duration::from_micros(500);
 
 /// A read whose `need_lsn` the node had applied.
@@ -72,9 +74,10 @@ impl Worker {
             let mut read_count = 0;
             for job in jobs.take(READS_PER_TURN) {
                 read_count += 1;
-                match shared.handler.try_read(&job.request) {
-                    Some(outcome) => job.finish(outcome),
-                    None => read_storage(shared.clone(), job),
+                match shared.handler.start_read(&job.request) {
+                    Ok(ReadAttempt::Finished(reply)) => job.finish(Ok(reply)),
+                    Ok(ReadAttempt::Deferred(read)) => queue_deferred_read(&shared, job, read),
+                    Err(error) => job.finish(Err(error)),
                 }
             }
             if self.queue.lock().0.is_empty() {
@@ -91,69 +94,62 @@ impl Worker {
 /// The reads that wait for the disk.
 #[derive(Default)]
 pub(super) struct StorageQueue {
-    jobs: FairQueue<Job>,
-    thread_count: usize,
+    jobs: FairQueue<(Job, DeferredRead)>,
+    used_slot_count: usize,
 }
 
 impl StorageQueue {
-    /// Returns the next read that may take a thread, after releasing that of a finished one.
-    fn take_job(&mut self, has_finished_read: bool) -> Option<Job> {
-        self.thread_count -= usize::from(has_finished_read);
-        let get_limit = |priority| MAX_BLOCKING_READS >> u32::from(priority == Priority::Prefetch);
-        let job = self.jobs.pop(|priority| self.thread_count < get_limit(priority))?;
-        self.thread_count += 1;
+    fn push_job(&mut self, job: Job, read: DeferredRead) {
+        self.jobs.push(job.client, job.request.priority, job.request.deadline, (job, read));
+    }
+
+    /// Returns the next read that may take a slot, after releasing that of a finished one.
+    fn take_job(&mut self, has_finished_read: bool) -> Option<(Job, DeferredRead)> {
+        self.used_slot_count -= usize::from(has_finished_read);
+        let get_limit = |priority| STORAGE_SLOT_COUNT >> u32::from(priority == Priority::Prefetch);
+        let job = self.jobs.pop(|priority| self.used_slot_count < get_limit(priority))?;
+        self.used_slot_count += 1;
         Some(job)
     }
 }
 
-/// Queues `job` for the disk, and starts a thread for that queue unless it has enough.
-fn read_storage(shared: Arc<Shared>, job: Job) {
-    job.join_queue(&mut shared.storage.lock().jobs);
-    shared.storage.lock().jobs.remove_expired(Instant::now(), |job| job.report_timeout(&shared));
-    let Some(first) = shared.storage.lock().take_job(false) else { return };
-    tokio::task::spawn_blocking(move || {
-        for job in
-            [first].into_iter().chain(std::iter::from_fn(|| shared.storage.lock().take_job(true)))
-        {
-            if job.request.deadline <= Instant::now() {
-                job.report_timeout(&shared);
-            } else {
-                shared.counters.blocking_total.fetch_add(1, Relaxed);
-                let outcome = catch_unwind(AssertUnwindSafe(|| shared.handler.read(&job.request)));
-                job.finish(outcome.unwrap_or_else(|_| Err(shared.report_unavailable())));
-            }
+/// Queues `job` for the disk, and starts a task for that queue if a slot is free.
+fn queue_deferred_read(shared: &Arc<Shared>, job: Job, read: DeferredRead) {
+    let mut storage = shared.storage.lock();
+    storage.push_job(job, read);
+    storage.jobs.remove_expired(Instant::now(), |(job, _)| job.report_timeout(shared));
+    let mut next_job = storage.take_job(false);
+    drop(storage);
+    if next_job.is_none() {
+        return;
+    }
+    let shared = shared.clone();
+    tokio::spawn(async move {
+        while let Some((job, read)) = next_job {
+            let outcome = run_deferred_read(&shared, &job.request, read);
+            let outcome = AssertUnwindSafe(outcome).catch_unwind().await;
+            job.finish(outcome.unwrap_or_else(|_| Err(shared.report_unavailable())));
+            next_job = shared.storage.lock().take_job(true);
         }
     });
 }
 
-#[cfg(test)]
-mod tests {
-    use porthold_core::{Lsn, PageId};
-
-    use super::*;
-
-    #[test]
-    fn leaves_half_of_the_disk_to_demand_reads() {
-        let (mut queue, deadline) = (StorageQueue::default(), Instant::now());
-        let count_taken = |priority| {
-            let (page, [need_lsn, low_lsn, high_lsn], [offset, length]) =
-                (PageId(0), [Lsn(0); 3], [0; 2]);
-            let request = ReadRequest {
-                page,
-                need_lsn,
-                low_lsn,
-                high_lsn,
-                offset,
-                length,
-                priority,
-                deadline,
-            };
-            for id in 0..100 {
-                let replies = mpsc::unbounded_channel().0;
-                Job { id, request, client: 0, replies }.join_queue(&mut queue.jobs);
-            }
-            std::iter::from_fn(|| queue.take_job(false)).count()
-        };
-        assert_eq!([Priority::Prefetch, Priority::Demand].map(count_taken), [32, 32]);
+/// A read keeps its slot for its later accesses, so that an overload does not waste its earlier ones.
+async fn run_deferred_read(
+    shared: &Shared,
+    request: &ReadRequest,
+    mut read: DeferredRead,
+) -> Result<ReadReply> {
+    while Instant::now() < request.deadline {
+        shared.counters.blocking_total.fetch_add(1, Relaxed);
+        match read.await? {
+            ReadAttempt::Finished(reply) => return Ok(reply),
+            ReadAttempt::Deferred(next_read) => read = next_read,
+        }
     }
+    Err(shared.report_timeout(request))
 }
+
+#[cfg(test)]
+#[path = "scheduler_tests.rs"]
+mod tests;

@@ -23,7 +23,7 @@ const MAX_WAITERS: usize = 131_072;
 
 /// Serves a [`ReadHandler`] on framed connections. Clones share all state.
 #[derive(Clone)]
-pub struct ReadServer(Arc<Shared>);
+pub struct ReadServer(pub(super) Arc<Shared>);
 
 pub(super) struct Shared {
     node_name: String,

@@ -1,0 +1,130 @@
+//! Reads from the device that block no worker: through the worker's io_uring, or else on a thread.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use porthold_net::Workers;
+
+use super::miss_history::MissHistory;
+use super::ring::RingHandle;
+use super::{AlignedBuffer, ImmutableFile};
+use crate::state::run_blocking;
+
+pub(crate) struct DiskReader {
+    /// By worker index. `None` if that worker could not create one.
+    rings: Mutex<BTreeMap<usize, Option<RingHandle>>>,
+    misses: MissHistory,
+}
+
+impl DiskReader {
+    pub fn new() -> Self {
+        Self { rings: Mutex::default(), misses: MissHistory::new() }
+    }
+
+    /// Reads `range` of `file`, which is not in the page cache. Fails with `UnexpectedEof` if the
+    /// file ends earlier.
+    pub async fn read_range(
+        &self,
+        file: &ImmutableFile,
+        range: Range<u64>,
+    ) -> io::Result<AlignedBuffer> {
+        if let Some(buffer) = self.read_through_ring(file, range.clone()).await {
+            return Ok(buffer);
+        }
+        // This read reports the ring's error again, unless the ring or `O_DIRECT` was its cause.
+        let descriptor = file.buffered.clone();
+        run_blocking(move || {
+            let mut buffer = AlignedBuffer::new(range);
+            let (offset, requested) = buffer.get_requested_target();
+            descriptor.read_exact_at(requested, offset).map(|()| buffer)
+        })
+        .await
+    }
+
+    async fn read_through_ring(
+        &self,
+        file: &ImmutableFile,
+        range: Range<u64>,
+    ) -> Option<AlignedBuffer> {
+        let key = (Arc::as_ptr(&file.buffered).addr() as u64).rotate_left(32) ^ range.start;
+        // Caching a read costs CPU and evicts other data, and most pages are fetched only once.
+        let is_repeated = self.misses.record_miss(key);
+        let descriptor = if is_repeated { &file.buffered } else { file.open_direct().ok()? };
+        let completion = {
+            let mut rings = self.rings.lock();
+            let ring = rings.entry(Workers::get_current_index()).or_insert_with(RingHandle::start);
+            ring.as_ref()?.submit_read(descriptor.clone(), AlignedBuffer::new(range))
+        };
+        completion.await.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::time::Duration;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    const FILE_BYTES: u64 = (1 << 20) + 77;
+
+    fn generate_bytes(range: Range<u64>) -> Vec<u8> {
+        range.map(|offset| (offset % 251) as u8).collect()
+    }
+
+    /// The file is beside the test program, since a tmpfs cannot evict it.
+    fn create_uncached_file() -> ImmutableFile {
+        let program = std::env::current_exe().unwrap();
+        let mut file = tempfile::tempfile_in(program.parent().unwrap()).unwrap();
+        file.write_all(&generate_bytes(0..FILE_BYTES)).unwrap();
+        file.sync_all().unwrap();
+        let file = ImmutableFile::new(file, FILE_BYTES);
+        file.evict_from_cache();
+        file
+    }
+
+    #[tokio::test]
+    async fn reads_any_range_and_reports_the_end_of_the_file_with_and_without_a_ring() {
+        let ringless = DiskReader::new();
+        ringless.rings.lock().insert(Workers::get_current_index(), None);
+        for reader in [DiskReader::new(), ringless] {
+            let file = create_uncached_file();
+            let mut ranges = Vec::from_iter((0..200).map(|index| index * 4095..index * 4200 + 1));
+            ranges.extend([FILE_BYTES - 5000..FILE_BYTES, FILE_BYTES - 5000..FILE_BYTES]);
+            let reads = ranges.iter().map(|range| reader.read_range(&file, range.clone()));
+            for (range, bytes) in ranges.iter().zip(join_all(reads).await) {
+                assert!(*bytes.unwrap() == generate_bytes(range.clone()), "range={range:?}");
+            }
+            let error = reader.read_range(&file, FILE_BYTES - 1..FILE_BYTES + 1).await.err();
+            assert_eq!(error.map(|error| error.kind()), Some(io::ErrorKind::UnexpectedEof));
+        }
+    }
+
+    #[tokio::test]
+    async fn caches_a_range_at_its_second_read_and_never_reads_ahead() {
+        let reader = DiskReader::new();
+        let file = create_uncached_file();
+        let is_cached = |offset| file.read_cached(offset, &mut [0; 100]);
+        reader.read_range(&file, 0..100).await.unwrap();
+        let has_ring = reader.rings.lock().values().all(Option::is_some);
+        assert_eq!(is_cached(0), !has_ring);
+        reader.read_range(&file, 0..100).await.unwrap();
+        assert!(is_cached(0));
+        assert!(!is_cached(8192));
+    }
+
+    #[test]
+    fn a_probe_of_the_cache_starts_no_read() {
+        let file = create_uncached_file();
+        for _ in 0..20 {
+            assert!(!file.read_cached(50_000, &mut [0; 8192]));
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
