@@ -27,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--no-ideals", action="store_true", help="skip the sweeps that measure the ideals")
     add("--runs", type=int, default=1, help="repeat each cell; its runs share their ideals")
     add("--rate-factor", type=float, default=1, help="multiply the request rates")
-    add("--limit-factor", type=float, default=1, help="multiply the link and CPU limits")
+    add("--limit-factor", type=float, default=1, help="multiply the link, CPU and disk limits")
     add("--shards", type=int, help="replace each cell's shard count")
     add("--replicas", type=int, help="replace each cell's replica count")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="pass to `porthold bench`")

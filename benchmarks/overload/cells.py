@@ -29,6 +29,8 @@ class Cell:
     lag_size: str = ""
     # Lets the page service apply the filler before the faults.
     is_lag_healed: bool = False
+    # If set, the queried pages are written first, and each page node then has this much memory.
+    page_memory_mebibytes: int = 0
     # The share of the offered commits that must succeed, whatever the ideal.
     min_commit_share: float = 0
     # If set, no request may fail from this second of the faults on. It replaces the ideals.
@@ -42,6 +44,8 @@ class Cell:
                 fault,
                 link_megabytes_per_second=fault.link_megabytes_per_second * factor,
                 cpu_cores=fault.cpu_cores * factor,
+                disk_reads_per_second=fault.disk_reads_per_second * factor,
+                disk_megabytes_per_second=fault.disk_megabytes_per_second * factor,
                 delay_seconds=fault.delay_seconds / factor,
             )
             for fault in self.faults
@@ -59,6 +63,19 @@ def limit_cpu(node_pattern: str, cores: float) -> Fault:
 
 def select_busiest(fault: Fault) -> Fault:
     return replace(fault, is_busiest_only=True)
+
+
+def create_disk_cell(fault: Fault, grace_seconds: int | None = None) -> Cell:
+    """Each page node stores 1 GB, of which the kernel can cache about a sixth."""
+    options = "--page-count 600000 --retention 2s --set log_retention=2s --set cache_size=32MiB"
+    return Cell(
+        [fault],
+        Topology(init_options=options),
+        Rates(1500, 900, 1800),
+        page_memory_mebibytes=300,
+        min_commit_share=0.99,
+        grace_seconds=grace_seconds,
+    )
 
 
 RELAYS = Topology(replica_count=8)
@@ -80,6 +97,8 @@ CELLS = {
     "log-cpu": Cell([limit_cpu("log-*", 0.04)], rates=Rates(8000, 450, 300)),
     "page-link": Cell([limit_link("page-*", 9)]),
     "page-cpu": Cell([limit_cpu("page-*", 0.1)], rates=Rates(4000, 900, 2400)),
+    "page-disk-reads": create_disk_cell(Fault("page-*", disk_reads_per_second=2000)),
+    "page-disk-bytes": create_disk_cell(Fault("page-*", disk_megabytes_per_second=24)),
     "replica-link": Cell([limit_link("replica-*", 6)], min_commit_share=0.99),
     "replica-cpu": Cell(
         [limit_cpu("replica-*", 0.25)],
@@ -125,6 +144,9 @@ CELLS = {
     # One node is slow, and has a healthy alternative.
     "slow-page-link": Cell([select_busiest(limit_link("page-*", 2))], grace_seconds=1),
     "slow-page-cpu": Cell([select_busiest(limit_cpu("page-*", 0.01))], grace_seconds=1),
+    "slow-page-disk": create_disk_cell(
+        select_busiest(Fault("page-*", disk_reads_per_second=200)), grace_seconds=1
+    ),
     "slow-follower-link": Cell([select_busiest(limit_link("followers", 0.7))], grace_seconds=1),
     "slow-follower-cpu": Cell([select_busiest(limit_cpu("followers", 0.005))], grace_seconds=1),
     "slow-relay-link": Cell(

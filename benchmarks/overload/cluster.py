@@ -40,6 +40,7 @@ class Usage(NamedTuple):
     cpu_seconds: float
     received_megabytes: float
     sent_megabytes: float
+    disk_read_megabytes: float
 
 
 def stop_process(process: subprocess.Popen[bytes]) -> None:
@@ -61,7 +62,7 @@ class Cluster:
         self.write_cluster_file(topology, network)
         cleanup.callback(self.remove_restart_records, self.file.read_text())
         for name in self.names:
-            isolation.create_cgroup(name, cleanup)
+            isolation.create_cgroups(name, cleanup)
         for name in self.names:
             self.start_node(name, "--create")
         self.wait_until_ready()
@@ -100,7 +101,8 @@ class Cluster:
 
     def start_node(self, name: str, *options: str) -> None:
         process = self.start_process(name, "node", name, "--allow-faults", *options)
-        (isolation.get_cgroup(name) / "cgroup.procs").write_text(str(process.pid))
+        for cgroup in isolation.list_cgroups(name):
+            (cgroup / "cgroup.procs").write_text(str(process.pid))
 
     def restart_without_data(self, names: list[str]) -> None:
         for name in names:
@@ -131,7 +133,8 @@ class Cluster:
         ticks = (directory / "stat").read_text().rpartition(")")[2].split()[11:13]
         counters = (directory / "net/dev").read_text().partition("uplink:")[2].split()
         cpu_seconds = sum(map(int, ticks)) / TICKS_PER_SECOND
-        return Usage(cpu_seconds, int(counters[0]) / 1e6, int(counters[8]) / 1e6)
+        read_bytes = int((directory / "io").read_text().partition("read_bytes:")[2].split()[0])
+        return Usage(cpu_seconds, int(counters[0]) / 1e6, int(counters[8]) / 1e6, read_bytes / 1e6)
 
     def measure_usage(self, action: Callable[[], None]) -> dict[str, Usage]:
         """Returns the usage a second during `action` of each node that it does not restart."""

@@ -20,6 +20,9 @@ class Fault:
     is_busiest_only: bool = False
     link_megabytes_per_second: float = 0
     cpu_cores: float = 0
+    # These two apply only to page nodes.
+    disk_reads_per_second: float = 0
+    disk_megabytes_per_second: float = 0
     # Added to every round trip to the nodes.
     delay_seconds: float = 0
     # The bounds of a stall's length. The gap between two is three times as long.
@@ -46,6 +49,10 @@ class Fault:
                 isolation.limit_link(name, self.link_megabytes_per_second * 1e6, undo)
             if self.cpu_cores:
                 isolation.limit_cpu(name, self.cpu_cores, undo)
+            if rate := self.disk_reads_per_second:
+                isolation.limit_disk_reads(name, cluster.directory, "iops", rate, undo)
+            if rate := self.disk_megabytes_per_second:
+                isolation.limit_disk_reads(name, cluster.directory, "bps", rate * 1e6, undo)
             if self.delay_seconds:
                 isolation.delay_link(name, self.delay_seconds, undo, cluster.cleanup)
             if self.is_paused:

@@ -84,13 +84,24 @@ def delay_link(name: str, delay_seconds: float, undo: ExitStack, cleanup: ExitSt
     undo.callback(run_command, f"ip -n {router} rule delete iif uplink table 1")
 
 
-def get_cgroup(name: str) -> Path:
-    return CGROUP_ROOT / ("" if IS_CGROUP_V2 else "cpu") / qualify_name(name)
+def get_cgroup(name: str, controller: str = "cpu") -> Path:
+    """Returns the node's cgroup. In version 1, each `controller` has one, below this process's."""
+    if IS_CGROUP_V2:
+        return CGROUP_ROOT / qualify_name(name)
+    rows = [line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines()]
+    own_path = next(path for _, names, path in rows if controller in names.split(","))
+    return CGROUP_ROOT / controller / own_path.lstrip("/") / qualify_name(name)
 
 
-def create_cgroup(name: str, cleanup: ExitStack) -> None:
-    get_cgroup(name).mkdir()
-    cleanup.callback(get_cgroup(name).rmdir)
+def list_cgroups(name: str) -> set[Path]:
+    controllers = ["cpu", "memory", "blkio"] if name.startswith("page-") else ["cpu"]
+    return {get_cgroup(name, controller) for controller in controllers}
+
+
+def create_cgroups(name: str, cleanup: ExitStack) -> None:
+    for cgroup in list_cgroups(name):
+        cgroup.mkdir()
+        cleanup.callback(cgroup.rmdir)
     # A cgroup's weight replaces the inherited nice value, each step of which is a factor of 1.25.
     file_name, default_weight = ("cpu.weight", 100) if IS_CGROUP_V2 else ("cpu.shares", 1024)
     (get_cgroup(name) / file_name).write_text(f"{default_weight * 1.25 ** -os.nice(0):.0f}")
@@ -106,3 +117,32 @@ def limit_cpu(name: str, cores: float, undo: ExitStack) -> None:
         (cgroup / "cpu.cfs_period_us").write_text(str(period_us))
         (cgroup / "cpu.cfs_quota_us").write_text(f"{cores * period_us:.0f}")
         undo.callback((cgroup / "cpu.cfs_quota_us").write_text, "-1")
+
+
+def limit_memory(name: str, size_bytes: int) -> None:
+    """Limits a page node's memory, which includes the kernel's cache of its files."""
+    file_name = "memory.max" if IS_CGROUP_V2 else "memory.limit_in_bytes"
+    (get_cgroup(name, "memory") / file_name).write_text(str(size_bytes))
+
+
+def find_disk(directory: Path) -> str:
+    """Returns `MAJOR:MINOR` of the whole disk that holds `directory`."""
+    number = directory.stat().st_dev
+    device = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve()
+    if not device.exists():
+        raise RuntimeError(f"directory={directory} is not on a block device: set TMPDIR")
+    disk = device.parent if (device / "partition").exists() else device
+    return (disk / "dev").read_text().strip()
+
+
+def limit_disk_reads(name: str, directory: Path, unit: str, rate: float, undo: ExitStack) -> None:
+    """Limits a page node's reads of the disk of `directory`. `unit` is `iops` or `bps`."""
+    disk = find_disk(directory)
+    cgroup = get_cgroup(name, "blkio")
+    if IS_CGROUP_V2:
+        (cgroup / "io.max").write_text(f"{disk} r{unit}={rate:.0f}")
+        undo.callback((cgroup / "io.max").write_text, f"{disk} r{unit}=max")
+    else:
+        path = cgroup / f"blkio.throttle.read_{unit}_device"
+        path.write_text(f"{disk} {rate:.0f}")
+        undo.callback(path.write_text, f"{disk} 0")

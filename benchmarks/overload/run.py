@@ -11,7 +11,7 @@ from typing import Any
 
 from cells import Cell, Rates
 from cluster import Cluster, Usage
-from isolation import HUB
+from isolation import HUB, limit_memory
 from system import sleep_until, wait_until
 
 # Seconds of the scenario's clock.
@@ -76,6 +76,7 @@ def format_scenario(cell: Cell, schedule: Schedule, uses_library: bool) -> str:
         connections = {768 // cell.topology.replica_count}
         {"" if uses_library else "primary_connections = 256"}
         load_threads = 2
+        stored_pages = {"true" if cell.page_memory_mebibytes else "false"}
         warmup = "{DEMAND_START}s"
         duration = "{schedule.fault_end + schedule.recovery_seconds - DEMAND_START}s"
         queries_per_second = 0
@@ -121,8 +122,11 @@ class Runner:
         # The scenario's clock stops while filler is written.
         second = LAG_START if cell.lag_size else 0
         pattern = re.compile(rf"{second}\.00 s: the clock runs from Unix time ([\d.]+)\n")
-        match = wait_until(lambda: pattern.search(cluster.read_log(HUB)), "the load started")
+        match = wait_until(lambda: pattern.search(cluster.read_log(HUB)), "the load started", 180)
         start_time = float(match[1]) - second
+        if cell.page_memory_mebibytes:
+            for name in cell.topology.list_nodes_by_role()["page"]:
+                limit_memory(name, cell.page_memory_mebibytes << 20)
         sleep_until(start_time + DEMAND_START)
         demand = cluster.measure_usage(lambda: sleep_until(start_time + FAULT_START))
         faulty_nodes: list[str] = []

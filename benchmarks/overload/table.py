@@ -37,7 +37,8 @@ def format_details(run: Run) -> Iterator[str]:
                 line += f" {' '.join(failures):16}"
         yield line.rstrip()
     for name, during in run.usage_during.items():
-        values = zip(("cores", "MB/s in", "MB/s out"), run.usage_before[name], during, strict=True)
+        units = "cores", "MB/s in", "MB/s out", "MB/s from disk"
+        values = zip(units, run.usage_before[name], during, strict=True)
         yield f"  {name:11}" + "".join(
             f"{old:7.2f} ->{new:6.2f} {unit}" for unit, old, new in values
         )
