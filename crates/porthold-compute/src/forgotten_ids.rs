@@ -4,6 +4,7 @@
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
+use crossbeam_utils::CachePadded;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use porthold_core::{CommitId, DatedIdSearch, Deadline, Error, IdAgeSet, Lsn, Result};
@@ -18,8 +19,8 @@ use crate::transaction::CheckedTransaction;
 #[derive(Default)]
 pub(crate) struct ForgottenIds {
     lsn: AtomicU64,
-    /// The greatest of `times`, which spares a new id the lock.
-    greatest_age: AtomicU32,
+    /// The greatest of `times`, which changes about once a second. A new UUIDv7 reads only this.
+    greatest_age: CachePadded<AtomicU32>,
     times: Mutex<IdAgeSet>,
 }
 
@@ -37,14 +38,14 @@ impl ForgottenIds {
     pub fn find_search_lsn(&self, commit: &PreparedCommit) -> Option<Lsn> {
         let transaction = &commit.transaction;
         let age = transaction.outcome.age;
-        let lsn = Lsn(self.lsn.load(Ordering::Relaxed));
+        let load_lsn = || Lsn(self.lsn.load(Ordering::Relaxed));
         let is_lsn_old = [transaction.id_lsn, transaction.since]
             .into_iter()
-            .any(|named_lsn| named_lsn.is_some_and(|named_lsn| named_lsn < lsn));
+            .any(|named_lsn| named_lsn.is_some_and(|named_lsn| named_lsn < load_lsn()));
         let is_time_old = age.has_time()
             && age.0 <= self.greatest_age.load(Ordering::Relaxed)
             && (commit.is_id_stale || self.times.lock().contains(age));
-        (age.is_dated() && (is_lsn_old || is_time_old)).then_some(lsn)
+        (age.is_dated() && (is_lsn_old || is_time_old)).then(load_lsn)
     }
 }
 
