@@ -49,3 +49,27 @@ Backups still carry the last 5 million outcomes. The 30 million would add 1 GB t
 
 The coordinator resends the commits of a load machine that has failed, and generates their ids again from the seed. It cannot know which LSN that machine had put in an id.
 So the load uses a UUIDv7 of the run's start, the scheduled time and the commit's number. Filler commits and imports use ids with an LSN.
+
+## Measurements
+
+Release builds ran on a 32-core Intel Xeon with a load average of 70 to 100 from other work. Six processes pipelined one-byte commits with UUIDv7 ids, as fast as they could.
+
+`tests/bugs/run uuid_resend_after_many_commits`, one run:
+
+| After | The resend of the first id |
+|---|---|
+| 27 million commits | Its LSN, in 1.6 ms |
+| A promotion, which took 1.0 s | Its LSN, in 3.3 ms |
+| A kill and restart of all three log nodes | Its LSN, in 1.8 s. A node verifies and indexes the files when it starts |
+| 33 million commits | `EXPIRED`. The files held 1.21 GB, and a log node's peak resident size was under 490 MiB |
+
+The same load for 6 million commits, four runs of each, alternately:
+
+| | 0.4.0 | With dated ids |
+|---|---|---|
+| Each log node's CPU for a commit, us | 1.20 to 1.34 | 1.52 to 1.74 |
+| The primary's, us | 4.96 to 5.34 | 5.08 to 6.00 |
+| `porthold promote`, s | 0.66 to 0.86 | 0.74 to 0.87 |
+
+The log's 0.3 us is 1% of a core at 30,000 commits a second, on its maintenance thread. The primary's ranges overlap, but it was higher in three of the four pairs, and that
+was not resolved on a quiet machine. In a first version, every commit read the cache line with the forgotten LSN, which the sequencer writes for each batch: 5.36 to 6.28 us, against 5.08 to 6.09.
