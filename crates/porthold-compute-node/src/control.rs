@@ -1,16 +1,16 @@
-//! The `SNAPSHOT.*` and `CACHE.*` commands.
+//! The `SNAPSHOT.*`, `CACHE.*` and `CLUSTER.WAIT` commands.
 
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use porthold_compute::Compute;
 use porthold_config::parse_size;
-use porthold_core::{Deadline, Lsn, Result};
+use porthold_core::{Deadline, Epoch, Lsn, Result};
 use porthold_protocol::resp::{Arguments, RespBuffer};
 
 use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
 
-/// A validated command that manages pins or the cache.
+/// A validated command that manages pins or the cache, or waits for a failover.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ControlCommand {
     Pin { lsn: Lsn, ttl: Duration },
@@ -19,6 +19,7 @@ pub(crate) enum ControlCommand {
     ListPins,
     ClearCache,
     ResizeCache { size: ByteSize },
+    WaitForEpoch { epoch: Epoch, timeout: Duration },
 }
 
 impl ControlCommand {
@@ -40,6 +41,10 @@ impl ControlCommand {
                 let expected = "a size such as 512MiB or 48GB";
                 Self::ResizeCache { size: arguments.take_parsed("size", expected, parse_size)? }
             }
+            b"CLUSTER.WAIT" => Self::WaitForEpoch {
+                epoch: Epoch(arguments.take_u64("epoch")?),
+                timeout: arguments.take_timeout()?,
+            },
             _ => return Ok(None),
         };
         arguments.expect_end()?;
@@ -56,7 +61,7 @@ impl ControlCommand {
     }
 
     pub(crate) fn needs_write_access(self) -> bool {
-        !matches!(self, Self::ListPins)
+        !matches!(self, Self::ListPins | Self::WaitForEpoch { .. })
     }
 
     /// Returns the encoded reply. A cancelled command may still take effect.
@@ -76,6 +81,10 @@ impl ControlCommand {
                         reply.put_integer(value);
                     }
                 }
+            }
+            Self::WaitForEpoch { epoch, timeout } => {
+                let epoch = compute.wait_for_epoch_above(epoch, Deadline::now() + timeout).await;
+                reply.put_integer(epoch.0);
             }
             Self::ClearCache | Self::ResizeCache { .. } => {
                 // Both can block for seconds, which would stall every connection of the event loop.

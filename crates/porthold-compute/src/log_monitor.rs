@@ -10,8 +10,10 @@ use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Epoch, Error, LogStatus, Lsn, Result};
 use porthold_routing::{ATTEMPT_TIMEOUT, Rounds};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use crate::Compute;
 use crate::shared::{RETRY_DELAY, Shared};
 use crate::uptime::Expiry;
 
@@ -28,6 +30,8 @@ pub(crate) struct LogMonitor {
     sent_round_count: CachePadded<AtomicU64>,
     last_status: CachePadded<Mutex<(LogStatus, Option<Error>)>>,
     last_epoch: AtomicU64,
+    /// Notifies all waiters when `last_epoch` changes.
+    epoch_changes: Notify,
     /// When the last round that succeeded was sent. Each time here is of [`Shared::uptime`].
     pub confirmed_at: CachePadded<Mutex<Option<Duration>>>,
     /// The oldest end that replay had not reached at the last round, and when it was requested.
@@ -51,9 +55,28 @@ impl LogMonitor {
         Epoch(self.last_epoch.load(Ordering::Acquire))
     }
 
+    /// Starts a round without waiting for the next periodic one.
+    pub fn request_round(&self) {
+        drop(self.rounds.join_round(()));
+    }
+
     /// Returns a count that rises before each status request is sent.
     pub fn count_sent_rounds(&self) -> u64 {
         self.sent_round_count.load(Ordering::SeqCst)
+    }
+}
+
+impl Compute {
+    /// Waits until the epoch in [`Self::get_status`] exceeds `epoch`, or until `deadline`, and returns
+    /// that status's epoch. It sends no request to the log. Cancel safe.
+    pub async fn wait_for_epoch_above(&self, epoch: Epoch, deadline: Deadline) -> Epoch {
+        let monitor = &self.shared.monitor;
+        loop {
+            let change = monitor.epoch_changes.notified();
+            if monitor.get_last_epoch() > epoch || timeout_at(deadline, change).await.is_err() {
+                return monitor.get_last_epoch();
+            }
+        }
     }
 }
 
@@ -130,6 +153,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 let is_new_epoch = status.epoch != monitor.get_last_epoch();
                 if is_new_epoch {
                     monitor.last_epoch.store(status.epoch.0, Ordering::Release);
+                    monitor.epoch_changes.notify_waiters();
                 }
                 *monitor.confirmed_at.lock() = Some(sent_at);
                 if is_new_epoch

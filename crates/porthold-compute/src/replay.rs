@@ -133,7 +133,11 @@ impl Replayer {
                         commit_lsn = lsn;
                     }
                     Record::Retention(newer) => retention = Some(newer),
-                    Record::Epoch(_) => self.update_lineage(),
+                    Record::Epoch(_) => {
+                        self.update_lineage();
+                        // Only a status names the new primary, for which clients may be waiting.
+                        self.shared.monitor.request_round();
+                    }
                 }
             }
             self.apply_changes(&changes, end_lsn).await?;

@@ -35,6 +35,7 @@ pub struct ServerOptions {
     pub is_replica: bool,
     pub credentials: Credentials,
     pub limits: Limits,
+    pub configure: Option<fn(&mut ComputeConfig)>,
 }
 
 pub struct Server {
@@ -50,7 +51,7 @@ pub struct Server {
 impl ServerOptions {
     /// Returns a server that may still be loading.
     pub fn spawn(self) -> Server {
-        let Self { log, is_replica, credentials, limits } = self;
+        let Self { log, is_replica, credentials, limits, configure } = self;
         let pages = MemoryPages::new(&log, None);
         let mut config =
             ComputeConfig::new(if is_replica { "replica-0" } else { "primary" }, PAGE_COUNT);
@@ -60,6 +61,9 @@ impl ServerOptions {
         if !is_replica {
             config.start_role = StartRole::PrimaryIfVacant;
             config.identity.address = Some(PRIMARY_ADDRESS.into());
+        }
+        if let Some(configure) = configure {
+            configure(&mut config);
         }
         let compute =
             Compute::start(config, Arc::new(log.clone()), Arc::new(pages.clone())).unwrap();

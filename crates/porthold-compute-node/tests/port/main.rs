@@ -2,6 +2,7 @@
 
 mod balancing;
 mod commands;
+mod discovery;
 mod fixture;
 mod limits;
 mod model;
