@@ -11,6 +11,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 
 const RETRY_MS = 30_000;
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 1000;
 
 /** The payment did not commit, and its id never will. */
 class InsufficientFunds extends Error {}
@@ -37,7 +39,11 @@ async function transferFunds(address, paymentId, payer, payee, amount, token) {
   if (amount <= 0n) throw new RangeError(`amount=${amount} is not positive`);
   const deadline = Date.now() + RETRY_MS;
   let target = address;
+  let backoffMs = MIN_BACKOFF_MS;
   while (Date.now() < deadline) {
+    // At a fixed interval, the retries of many clients alone can keep a primary overloaded.
+    let delayMs = (backoffMs * (1 + Math.random())) / 2;
+    backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
     // With one retry of its own, the client returns in time to look for a new primary.
     const client = new Redis(`redis://${target}`, { maxRetriesPerRequest: 1, commandTimeout: 5000 });
     client.on("error", () => {}); // The pending command fails too, and is handled below.
@@ -59,10 +65,12 @@ async function transferFunds(address, paymentId, payer, payee, amount, token) {
       else if (error.message.startsWith("EXPIRED ")) throw new PaymentExpired();
       else if (error.message.startsWith("TOOOLD ")) throw new SessionLost();
       else if (error.name === "ReplyError" && !/^(UNKNOWN|TIMEOUT|OVERLOADED|LOADING) /.test(error.message)) throw error;
+      const retryAfterMs = /^OVERLOADED retry_after_ms=(\d+)/.exec(error.message)?.[1] ?? 0;
+      delayMs = Math.max(delayMs, Number(retryAfterMs));
     } finally {
       client.disconnect();
     }
-    await sleep(50);
+    await sleep(delayMs);
   }
   throw new Error(`paymentId=${paymentId} is not settled`);
 }

@@ -7,6 +7,7 @@ An account's balance is the i64 at offset 0 of its page. HOST:PORT may be any co
 TOKEN is the highest LSN that the session has seen, and 0 for a new session.
 """
 
+import random
 import re
 import secrets
 import sys
@@ -17,6 +18,8 @@ import redis
 
 RETRY_SECONDS = 30
 ATTEMPT_SECONDS = 5
+MIN_BACKOFF_SECONDS = 0.05
+MAX_BACKOFF_SECONDS = 1
 
 
 class InsufficientFunds(Exception):
@@ -48,7 +51,11 @@ def transfer_funds(address, payment_id, payer, payee, amount, token):
         raise ValueError(f"amount={amount} is not positive")
     deadline = time.monotonic() + RETRY_SECONDS
     target = address
+    backoff = MIN_BACKOFF_SECONDS
     while True:
+        # At a fixed interval, the retries of many clients alone can keep a primary overloaded.
+        delay = backoff * random.uniform(0.5, 1)
+        backoff = min(2 * backoff, MAX_BACKOFF_SECONDS)
         # A redirect serves one attempt: a primary that is cut off never names its successor.
         url, target = f"redis://{target}", address
         try:
@@ -78,9 +85,11 @@ def transfer_funds(address, payment_id, payer, payee, amount, token):
                 raise SessionLost(token) from error
             if not str(error).startswith(("UNKNOWN ", "TIMEOUT ", "OVERLOADED ")):
                 raise
+            if match := re.match(r"OVERLOADED retry_after_ms=(\d+)", str(error)):
+                delay = max(delay, int(match[1]) / 1000)
         if time.monotonic() > deadline:
             raise TimeoutError(f"payment_id={payment_id} is not settled")
-        time.sleep(0.05)
+        time.sleep(delay)
 
 
 if __name__ == "__main__":

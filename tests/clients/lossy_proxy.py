@@ -7,6 +7,7 @@ import select
 import socket
 import socketserver
 import threading
+import time
 
 
 class LossyProxy(socketserver.ThreadingTCPServer):
@@ -34,6 +35,23 @@ class RedirectingProxy(LossyProxy):
 
     def process_request(self, request, client_address):
         if self.commit_count:
+            self.commit_reply = None
+        super().process_request(request, client_address)
+
+
+class RefusingProxy(LossyProxy):
+    """A primary that refuses its first `refusal_count` commits, and records when connections open."""
+
+    def __init__(self, upstream_address: str, refusal_count: int, retry_after_ms: int) -> None:
+        self.refusal_count = refusal_count
+        self.connection_times: list[float] = []
+        super().__init__(upstream_address, b"-OVERLOADED retry_after_ms=%d\r\n" % retry_after_ms)
+        # No reply is dropped.
+        self.dropped_reply = b""
+
+    def process_request(self, request, client_address):
+        self.connection_times.append(time.monotonic())
+        if self.commit_count == self.refusal_count:
             self.commit_reply = None
         super().process_request(request, client_address)
 

@@ -14,7 +14,7 @@ import unittest
 import uuid
 
 import redis
-from lossy_proxy import LossyProxy, RedirectingProxy
+from lossy_proxy import LossyProxy, RedirectingProxy, RefusingProxy
 
 EXAMPLES = pathlib.Path(__file__).parents[2] / "examples"
 NODE_DIRECTORY = pathlib.Path(os.environ["NODE_DIRECTORY"])
@@ -183,6 +183,16 @@ class ExampleTest(AccountTest):
             for language in ("python", "node"):
                 with RedirectingProxy(addresses["replica-0"], f"127.0.0.1:{paused.getsockname()[1]}") as replica:
                     self.run_payment(language, replica.address, 50)
+        self.assert_balances([0, 100])
+
+    def test_payment_backs_off_from_an_overloaded_primary(self):
+        for language in ("python", "node"):
+            with RefusingProxy(addresses["primary"], refusal_count=5, retry_after_ms=100) as proxy:
+                self.run_payment(language, proxy.address, 50)
+            intervals = [end - start for start, end in itertools.pairwise(proxy.connection_times)]
+            self.assertEqual(len(intervals), 5)
+            self.assertGreaterEqual(min(intervals), 0.1)
+            self.assertGreaterEqual(intervals[-1], 0.4)
         self.assert_balances([0, 100])
 
     def test_payment_refuses_an_overdraft(self):
