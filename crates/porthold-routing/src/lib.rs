@@ -26,4 +26,3 @@ pub use failover::{ATTEMPT_TIMEOUT, Failover, run_with_timeout};
 pub use request::{Request, RequestOptions};
 pub use rounds::{Round, Rounds};
 pub use subscription::{Progress, ProgressStream, Sources, follow_sources};
-pub use window::Window;

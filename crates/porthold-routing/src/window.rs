@@ -79,10 +79,10 @@ struct Step {
 
 /// A limit on unanswered attempts that keeps their queueing delay near a target.
 #[derive(Debug, Default)]
-pub struct Window {
+pub(crate) struct Window {
     /// The unanswered attempts.
     pub in_flight: usize,
-    pub(crate) drain_count: u64,
+    pub drain_count: u64,
     limit: f64,
     /// An attempt from before this says nothing about the current limit.
     lowered_at: Option<Instant>,
@@ -107,11 +107,6 @@ impl Window {
         Self { limit: IDLE_LIMIT, target_seconds, ..Self::default() }
     }
 
-    /// As [`Self::new`], but with the highest limit until replies are late.
-    pub fn with_max_limit(priority: Priority) -> Self {
-        Self { limit: MAX_LIMIT, ..Self::new(priority) }
-    }
-
     /// Returns the most attempts that may be unanswered.
     #[inline]
     pub fn get_limit(&self) -> usize {
@@ -119,7 +114,7 @@ impl Window {
     }
 
     #[inline]
-    pub(crate) fn has_slot(&self) -> bool {
+    pub fn has_slot(&self) -> bool {
         self.in_flight < self.get_limit()
     }
 

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::RespBuffer;
 use porthold_routing::ErrorClass;
@@ -12,7 +13,7 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::link::TARGET_BATCH_REQUESTS;
-use super::state::{Caller, Request, Response, Shared, State, WINDOW_PERMITS};
+use super::state::{Caller, Request, RequestKind, Response, Shared, State, WINDOW_PERMITS};
 
 const BYTES_PER_PERMIT: usize = 16 << 10;
 const WINDOW_FULL: Error = Error::Overloaded { retry_after_ms: 100 };
@@ -24,6 +25,8 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3600);
 pub(super) enum Route {
     Primary,
     Node(usize),
+    /// As `Node`, for a request of [`RequestKind::Wait`].
+    Wait(usize),
     /// `preferred_index` if it is ready. Otherwise a ready replica, a ready primary or any reachable
     /// node, in this order. `failed_index` is in the last group.
     Any {
@@ -33,6 +36,15 @@ pub(super) enum Route {
 }
 
 impl Route {
+    #[inline]
+    fn get_request_kind(self) -> RequestKind {
+        match self {
+            Self::Primary => RequestKind::Commit,
+            Self::Wait(_) => RequestKind::Wait,
+            Self::Node(_) | Self::Any { .. } => RequestKind::Read,
+        }
+    }
+
     #[inline]
     fn count_commit_slots(self) -> u32 {
         u32::from(matches!(self, Self::Primary))
@@ -44,7 +56,7 @@ impl State {
     fn choose_node(&mut self, route: Route) -> Option<usize> {
         let (preferred_index, failed_index) = match route {
             Route::Primary => return self.find_reachable_primary(),
-            Route::Node(index) => return Some(index),
+            Route::Node(index) | Route::Wait(index) => return Some(index),
             Route::Any { preferred_index, failed_index } => (preferred_index, failed_index),
         };
         let Self { nodes, endpoints, primary_index, .. } = self;
@@ -69,8 +81,7 @@ impl Shared {
         request_bytes: usize,
         deadline: Instant,
     ) -> Result<Reservation<'_>> {
-        let permit_count =
-            (1 + request_bytes / BYTES_PER_PERMIT).min(WINDOW_PERMITS as usize) as u32;
+        let permit_count = count_permits(request_bytes);
         {
             let mut state = self.state.lock();
             if let Some(node_index) = state.choose_node(route)
@@ -86,17 +97,39 @@ impl Shared {
             }
         }
         // The box keeps the future of every call small.
-        Box::pin(self.wait_for_node(route, permit_count, deadline)).await
+        Box::pin(self.wait_for_node(route, permit_count, None, deadline)).await
+    }
+
+    /// As [`Self::reserve_node`] for the resend of a commit, which needs a slot of `resend_limit` too.
+    pub async fn reserve_resend(
+        &self,
+        request_bytes: usize,
+        deadline: Instant,
+    ) -> Result<(Reservation<'_>, SemaphorePermit<'_>)> {
+        let mut window_deadline = None;
+        let slot = match self.resend_limit.acquire_slot().now_or_never() {
+            Some(slot) => slot,
+            None => {
+                let wait_end = compute_window_deadline(Instant::now(), deadline);
+                window_deadline = Some(wait_end);
+                let slot = timeout_at(wait_end, self.resend_limit.acquire_slot()).await;
+                slot.map_err(|_| WINDOW_FULL)?
+            }
+        };
+        let permit_count = count_permits(request_bytes);
+        let reservation =
+            self.wait_for_node(Route::Primary, permit_count, window_deadline, deadline).await?;
+        Ok((reservation, slot))
     }
 
     async fn wait_for_node(
         &self,
         route: Route,
         permit_count: u32,
+        mut window_deadline: Option<Instant>,
         deadline: Instant,
     ) -> Result<Reservation<'_>> {
         let role = if matches!(route, Route::Primary) { "primary" } else { "compute" };
-        let mut window_deadline = None;
         loop {
             let (change, now) = (self.route_changes.notified(), Instant::now());
             let choice = {
@@ -118,8 +151,8 @@ impl Shared {
             };
             let reserve = async {
                 let (node_index, window, commit_slots) = choice?;
-                // Otherwise an overload gives every permit to a request that is about to time out.
-                let wait_end = *window_deadline.get_or_insert(now + (deadline - now) / 2);
+                let wait_end =
+                    *window_deadline.get_or_insert(compute_window_deadline(now, deadline));
                 let acquire = async {
                     let slots = commit_slots.acquire_many(route.count_commit_slots()).await.ok()?;
                     Some([slots, window.acquire_many(permit_count).await.ok()?])
@@ -173,6 +206,17 @@ impl Shared {
     }
 }
 
+#[inline]
+fn count_permits(request_bytes: usize) -> u32 {
+    (1 + request_bytes / BYTES_PER_PERMIT).min(WINDOW_PERMITS as usize) as u32
+}
+
+/// Returns when a request stops waiting for permits. Without that, an overload gives every permit to
+/// a request that is about to time out.
+fn compute_window_deadline(now: Instant, deadline: Instant) -> Instant {
+    now + (deadline - now) / 2
+}
+
 pub(super) fn describe_no_reply(node_name: &str) -> Error {
     Error::from_no_reply(node_name, Lsn(0), None)
 }
@@ -208,18 +252,18 @@ impl<'a> Reservation<'a> {
         let State { nodes, endpoints, statistics, .. } = &mut *guard;
         statistics.request_count += 1;
         let (node, tag) = (&mut nodes[node_index], statistics.request_count);
-        let is_commit = matches!(self.route, Route::Primary);
+        let kind = self.route.get_request_kind();
         let mut request = Request {
             deadline,
             permit_count: 0,
-            is_commit,
+            kind,
             sent_at: None,
             caller: Caller::Waiting(None),
         };
         let mut link_waker = None;
         if node.is_reachable {
             request.permit_count = std::mem::take(&mut self.permit_count);
-            if is_commit {
+            if kind == RequestKind::Commit {
                 request.sent_at = Some(Instant::now());
                 node.commit_window.record_send();
             }

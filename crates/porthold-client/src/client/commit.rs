@@ -27,6 +27,8 @@ pub struct Commit {
     word_count: usize,
     /// The distinct `SESSION` tokens of the attempts that may have committed. 0 stands for none.
     open_tokens: SmallVec<[Lsn; 2]>,
+    /// Whether the next attempt is a resend.
+    was_sent: bool,
 }
 
 impl Default for Commit {
@@ -59,13 +61,14 @@ impl Commit {
             operation_count: 0,
             word_count: 0,
             open_tokens: SmallVec::new(),
+            was_sent: false,
         }
     }
 
     /// As [`Self::with_id`], for an `id` that may have been sent, for example before a crash. `since`
     /// and the operations must be those of the first attempt.
     pub fn resume(id: impl AsRef<[u8]>, since: Option<Lsn>) -> Self {
-        Self { open_tokens: smallvec![Lsn(0)], ..Self::with_id(id, since) }
+        Self { open_tokens: smallvec![Lsn(0)], was_sent: true, ..Self::with_id(id, since) }
     }
 
     /// Returns the id.
@@ -157,7 +160,14 @@ impl Commit {
         let word_count = 4 + 2 * usize::from(self.since.is_some()) + self.word_count;
         let mut failure_count = 0;
         loop {
-            let reservation = shared.reserve_node(Route::Primary, request_bytes, deadline).await?;
+            let (reservation, resend_slot) = if self.was_sent {
+                // The box keeps the future of every commit small.
+                let (reservation, slot) =
+                    Box::pin(shared.reserve_resend(request_bytes, deadline)).await?;
+                (reservation, Some(slot))
+            } else {
+                (shared.reserve_node(Route::Primary, request_bytes, deadline).await?, None)
+            };
             let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
             let token = session.get_token();
             let was_open = self.open_tokens.contains(&token);
@@ -169,7 +179,12 @@ impl Commit {
             let response = reservation.send_command(deadline, word_count, |output| {
                 self.encode_command(output, token, timeout_ms)
             });
-            let error = match response.await {
+            self.was_sent = true;
+            let response = response.await;
+            if let Some(slot) = resend_slot {
+                shared.resend_limit.release_slot(slot, &response, deadline);
+            }
+            let error = match response {
                 Response::Integer(lsn) => return Ok(Lsn(lsn)),
                 Response::Lost(error) | Response::Refused(error @ Error::Unknown(_)) => error,
                 Response::Refused(error) => {

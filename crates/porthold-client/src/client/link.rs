@@ -20,9 +20,10 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use super::NodeAddress;
 use super::call::describe_no_reply;
 use super::handshake::Handshake;
+use super::heartbeat::{Heartbeat, IDLE_INTERVAL, LATE_COMMIT_AGE, Urgency};
 use super::rotation::{MAX_CONNECTIONS, Rotation};
 use super::socket::{RETAINED_BYTES, Socket};
-use super::state::{Caller, Node, Response, Shared, State};
+use super::state::{Caller, Node, RequestKind, Response, Shared, State};
 
 /// A batch of this many requests is never held.
 pub(super) const TARGET_BATCH_REQUESTS: usize = 32;
@@ -41,26 +42,23 @@ const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
 /// A heartbeat cannot pass a commit on its connection. Silence may last this much longer for each
 /// 16 KiB of waiting commits.
 const UPLOAD_TIME_PER_PERMIT: Duration = Duration::from_millis(250);
-/// A commit that stays unanswered for a whole interval starts a search for a newer primary.
-const COMMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// A commit that a heartbeat has overtaken by this much waits in the node, for example for a page,
-/// and not on the link. It then no longer delays other commits.
-const MAX_OVERTAKE_TIME: Duration = Duration::from_millis(200);
-const IDLE_PING_INTERVAL: Duration = Duration::from_secs(1);
-/// For a node that owes replies or is not ready.
-const BUSY_PING_INTERVAL: Duration = Duration::from_millis(100);
+/// Silence may last this much longer on a congested link. A TLS handshake costs it as much as ten commits.
+const CONGESTED_SILENCE_TIME: Duration = Duration::from_secs(8);
 /// The tags of requests start at 1.
 const PING_TAG: u64 = 0;
 
 /// Keeps node `index` connected.
 pub(super) async fn run_links(shared: Arc<Shared>, index: usize) {
+    let mut heartbeat = Heartbeat::new(Instant::now());
     loop {
         if !shared.state.lock().nodes[index].is_member {
-            sleep(IDLE_PING_INTERVAL).await;
+            sleep(IDLE_INTERVAL).await;
             continue;
         }
         let error = match connect_any_address(&shared, index).await {
-            Ok(handshake) => Link::new(&shared, index, handshake).run_until_failure().await,
+            Ok(handshake) => {
+                Link::new(&shared, index, handshake, &mut heartbeat).run_until_failure().await
+            }
             Err(error) => error,
         };
         let delay = {
@@ -138,18 +136,13 @@ struct Link<'a> {
     /// next steps would be held anyway, and a wake-up for each reply is costly at both ends.
     polled_at: Option<Instant>,
     tick: Pin<Box<Sleep>>,
-    ping_sent_at: Instant,
-    answered_ping_sent_at: Instant,
-    ping_latency: Duration,
-    is_ping_unanswered: bool,
+    heartbeat: &'a mut Heartbeat,
     /// Since when the node has been [`Liveness::Lost`].
     lost_at: Option<Instant>,
     /// When every connection last got a probe, which follows all requests that were late by then.
     probed_at: Instant,
     /// The last time at which a late request or its reply may have been queued behind a transfer.
     queued_at: Instant,
-    /// The time of the last check for unanswered commits, and the highest tag at that time.
-    commit_check: (Instant, u64),
     /// What the requests in flight fail with.
     failure: Error,
     /// Scratch space.
@@ -159,8 +152,14 @@ struct Link<'a> {
 }
 
 impl<'a> Link<'a> {
-    fn new(shared: &'a Shared, index: usize, handshake: Handshake) -> Self {
+    fn new(
+        shared: &'a Shared,
+        index: usize,
+        handshake: Handshake,
+        heartbeat: &'a mut Heartbeat,
+    ) -> Self {
         let (mut state, now) = (shared.state.lock(), Instant::now());
+        heartbeat.restart(now);
         state.endpoints.record_progress(index, now);
         let node = &mut state.nodes[index];
         (node.is_reachable, node.is_ready) = (true, handshake.is_ready);
@@ -185,14 +184,10 @@ impl<'a> Link<'a> {
             tick_small_batch_count: 0,
             polled_at: None,
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
-            ping_sent_at: now,
-            answered_ping_sent_at: now,
-            ping_latency: Duration::ZERO,
-            is_ping_unanswered: false,
+            heartbeat,
             lost_at: None,
             probed_at: now,
             queued_at: now,
-            commit_check: (now, 0),
             failure: Error::Unavailable("the client's runtime has shut down".into()),
             spans: Vec::new(),
             responses: Vec::new(),
@@ -262,7 +257,7 @@ impl<'a> Link<'a> {
     /// but only while it expects replies, as Nagle's algorithm does. See `journal/design/client-library.md`.
     fn send_batch(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<()> {
         let mut guard = self.shared.state.lock();
-        let State { nodes, endpoints, statistics, .. } = &mut *guard;
+        let State { nodes, endpoints, statistics, primary_index, .. } = &mut *guard;
         let node = &mut nodes[self.index];
         node.link_waker.get_or_insert_with(|| context.waker().clone());
         if node.batch_request_count == 0 {
@@ -291,9 +286,15 @@ impl<'a> Link<'a> {
         std::mem::swap(output, &mut node.batch);
         node.sent_request_count += node.batch_request_count as u64;
         node.sent_batch_count += 1;
+        self.heartbeat.request_count += node.batch_request_count;
         self.tick_request_count += std::mem::take(&mut node.batch_request_count);
         statistics.batch_count += 1;
+        self.sockets[self.rotation.index].needs_heartbeat |= *primary_index == Some(self.index);
+        let has_backoff = node.commit_window.backoff.is_active;
         drop(guard);
+        if has_backoff && now >= self.heartbeat.get_due_time(Urgency::Busy, self.sockets.len()) {
+            self.send_ping(now);
+        }
         self.batch_sent_at = now;
         self.tick_small_batch_count += usize::from(can_hold);
         let _ = self.sockets[self.rotation.index].poll_output(context)?;
@@ -304,24 +305,22 @@ impl<'a> Link<'a> {
         let (index, now, mut permit_count) = (self.index, Instant::now(), 0);
         let mut state = self.shared.state.lock();
         state.endpoints.record_progress(index, now);
-        let link_delay = match self.is_ping_unanswered {
-            true => self.ping_latency.max(now - self.ping_sent_at),
-            false => self.ping_latency,
-        };
+        state.nodes[index].commit_window.record_input(self.heartbeat, now);
         for (tag, response) in self.responses.drain(..) {
             if tag != PING_TAG {
-                permit_count +=
-                    state.finish_request(index, tag, response, link_delay, now, &mut self.wakers);
-            } else if std::mem::take(&mut self.is_ping_unanswered) {
-                (self.answered_ping_sent_at, self.ping_latency) =
-                    (self.ping_sent_at, now - self.ping_sent_at);
+                if matches!(response, Response::Integer(_)) {
+                    self.heartbeat.acknowledged_at = now;
+                }
+                permit_count += state.finish_request(index, tag, response, now, &mut self.wakers);
+            } else if self.heartbeat.record_reply(state.endpoints.count_attempts(index), now) {
+                state.nodes[index].commit_window.record_heartbeat(self.heartbeat, now);
                 // The latency of a read depends on its misses, so only that of `PING` compares nodes.
-                state.endpoints.record_latency(index, self.ping_latency, now);
+                state.endpoints.record_latency(index, self.heartbeat.latency, now);
                 state.nodes[index].is_ready =
                     !matches!(response, Response::Refused(Error::Unavailable(_)));
             }
         }
-        state.nodes[index].commit_window.update_slots();
+        state.nodes[index].commit_window.update_slots(now);
         let was_reachable = std::mem::replace(&mut state.nodes[index].is_reachable, true);
         drop(state);
         self.wakers.drain(..).for_each(Waker::wake);
@@ -340,33 +339,42 @@ impl<'a> Link<'a> {
         self.sockets.iter_mut().for_each(|socket| socket.set_polled(is_polled));
         let mut guard = self.shared.state.lock();
         let is_deposed = guard.find_reachable_primary().is_some_and(|index| index != self.index);
-        let State { nodes, endpoints, statistics, .. } = &mut *guard;
+        let State { nodes, endpoints, .. } = &mut *guard;
         let has_better_node = !nodes[self.index].is_ready && nodes.iter().any(Node::is_usable);
         let has_other_node =
             nodes.iter().enumerate().any(|(index, node)| index != self.index && node.is_reachable);
         let (node, attempt_count) = (&mut nodes[self.index], endpoints.count_attempts(self.index));
-        let liveness = endpoints.check_silence(self.index, self.is_ping_unanswered, now);
+        let liveness = endpoints.check_silence(self.index, self.heartbeat.is_unanswered(), now);
         let is_silent = liveness != Liveness::Live;
         let has_become_silent = is_silent && std::mem::take(&mut node.is_reachable);
-        let (mut first_deadline, mut needs_search, mut upload_time) = (now, false, Duration::ZERO);
-        let mut checked_tag = 0;
-        if now >= self.commit_check.0 + COMMIT_CHECK_INTERVAL {
-            (_, checked_tag) =
-                std::mem::replace(&mut self.commit_check, (now, statistics.request_count));
-        }
-        for (&tag, request) in node.requests.iter_mut().filter(|(_, it)| it.permit_count > 0) {
+        let mut first_deadline = now;
+        let mut needs_search = false;
+        let mut is_reply_owed = self.heartbeat.is_unanswered();
+        let mut upload_time = Duration::ZERO;
+        let mut urgency = if !node.is_ready {
+            Urgency::Busy
+        } else if node.commit_window.backoff.is_active {
+            Urgency::Backoff
+        } else {
+            Urgency::Idle
+        };
+        for request in node.requests.values_mut().filter(|request| request.permit_count > 0) {
             first_deadline = first_deadline.min(request.deadline);
-            let has_arrived =
-                |sent_at: &mut Instant| *sent_at + MAX_OVERTAKE_TIME < self.answered_ping_sent_at;
-            if let Some(sent_at) = request.sent_at.take_if(has_arrived) {
-                node.commit_window.record_reply(sent_at, self.ping_latency, now);
+            is_reply_owed |= request.kind != RequestKind::Wait;
+            let is_late_commit = request.kind == RequestKind::Commit
+                && request.sent_at.is_none_or(|sent_at| now >= sent_at + LATE_COMMIT_AGE);
+            if is_late_commit {
+                urgency = urgency.max(Urgency::LateCommit);
+                node.commit_window.check_late_commit(&mut request.sent_at, self.heartbeat, now);
+            } else if request.kind == RequestKind::Read {
+                urgency = Urgency::Busy;
             }
             if !matches!(request.caller, Caller::Waiting(_)) {
                 continue;
             }
             // Without another node, a resend could only queue behind the same request.
-            let should_move = if request.is_commit {
-                needs_search |= is_silent || tag <= checked_tag;
+            let should_move = if request.kind == RequestKind::Commit {
+                needs_search |= is_silent || is_late_commit;
                 upload_time += UPLOAD_TIME_PER_PERMIT * (request.permit_count - 1);
                 is_deposed
             } else {
@@ -377,7 +385,7 @@ impl<'a> Link<'a> {
                 request.deliver_response(response, &mut self.wakers);
             }
         }
-        node.commit_window.update_slots();
+        node.commit_window.update_slots(now);
         self.lost_at = (liveness == Liveness::Lost).then(|| self.lost_at.unwrap_or(now));
         if now >= first_deadline + REPLY_GRACE && self.probed_at < first_deadline {
             if node.batch_request_count == 0 || self.batch_sent_at > first_deadline {
@@ -387,18 +395,26 @@ impl<'a> Link<'a> {
                 self.queued_at = now;
             }
         }
-        let is_broken = now >= first_deadline.max(self.queued_at) + MAX_REPLY_DELAY + upload_time
-            || self.lost_at.is_some_and(|lost_at| now >= lost_at + upload_time);
+        let mut extra_time = upload_time;
+        if node.commit_window.backoff.is_active && self.heartbeat.has_answer_queued() {
+            extra_time += CONGESTED_SILENCE_TIME;
+        }
+        let is_broken = now >= first_deadline.max(self.queued_at) + MAX_REPLY_DELAY + extra_time
+            || self.lost_at.is_some_and(|lost_at| now >= lost_at + extra_time);
         if needs_search {
             self.shared.primary_requests.notify_one();
         }
-        let is_idle = attempt_count == 0 && node.is_ready && !self.is_ping_unanswered;
-        let ping_interval = match (self.is_ping_unanswered, is_idle) {
-            (true, _) => MAX_REPLY_DELAY,
-            (false, true) => IDLE_PING_INTERVAL,
-            (false, false) => BUSY_PING_INTERVAL,
+        let is_idle = !is_reply_owed && node.is_ready;
+        let ping_due_at = self.heartbeat.get_due_time(urgency, self.sockets.len());
+        let is_ping_due = now >= ping_due_at;
+        let resumes_at = node.commit_window.backoff.resumes_at;
+        let next_tick = if !is_idle || is_ping_due {
+            now + TICK_INTERVAL
+        } else if now < resumes_at {
+            resumes_at.min(ping_due_at)
+        } else {
+            ping_due_at
         };
-        let is_ping_due = now >= self.ping_sent_at + ping_interval;
         if is_ping_due && is_idle {
             node.batch.shrink_to(RETAINED_BYTES);
             node.requests.shrink_to(TARGET_BATCH_REQUESTS);
@@ -420,16 +436,20 @@ impl<'a> Link<'a> {
                 self.opening_streams.get_or_insert_with(open);
             }
         }
-        self.tick.as_mut().reset(match is_idle && !is_ping_due {
-            true => self.ping_sent_at + IDLE_PING_INTERVAL,
-            false => now + TICK_INTERVAL,
-        });
+        self.tick.as_mut().reset(next_tick);
         Ok(())
     }
 
+    /// Sends a heartbeat behind every commit, since each connection has a queue of its own.
     fn send_ping(&mut self, now: Instant) {
-        self.sockets[self.rotation.index].send_ping(PING_TAG);
-        (self.ping_sent_at, self.is_ping_unanswered) = (now, true);
+        self.sockets[self.rotation.index].needs_heartbeat = true;
+        let mut connection_count = 0;
+        for socket in self.sockets.iter_mut().filter(|socket| socket.needs_heartbeat) {
+            socket.needs_heartbeat = false;
+            socket.send_ping(PING_TAG);
+            connection_count += 1;
+        }
+        self.heartbeat.record_send(connection_count, now);
     }
 }
 
@@ -451,8 +471,8 @@ impl Drop for Link<'_> {
             }
             !matches!(request.caller, Caller::Gone)
         });
-        node.commit_window.reset_window();
-        node.commit_window.update_slots();
+        node.commit_window.reset_limit();
+        node.commit_window.update_slots(Instant::now());
         drop(guard);
         self.shared.route_changes.notify_waiters();
         self.window.add_permits(permit_count as usize);

@@ -4,13 +4,16 @@
 //! the batches, delivers the replies and enforces every deadline. Retries run in the caller's future,
 //! so dropping that future ends them.
 
+mod backoff;
 mod call;
 mod commit;
 mod commit_window;
 mod discovery;
 mod handshake;
+mod heartbeat;
 mod link;
 mod query;
+mod resend_limit;
 mod rotation;
 mod socket;
 mod state;

@@ -31,6 +31,8 @@ pub(super) struct Socket {
     /// The length of the start of `output` that the stream has accepted.
     written_bytes: usize,
     unanswered_probe_count: usize,
+    /// Whether it has carried a batch for the primary that no heartbeat has followed.
+    pub needs_heartbeat: bool,
 }
 
 impl Socket {
@@ -41,6 +43,7 @@ impl Socket {
             output: Vec::new(),
             written_bytes: 0,
             unanswered_probe_count: 0,
+            needs_heartbeat: false,
         }
     }
 

@@ -10,10 +10,11 @@ use porthold_routing::EndpointSet;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Duration, Instant};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::commit_window::CommitWindow;
+use super::resend_limit::ResendLimit;
 use super::{ClientOptions, ClientStatistics, NodeAddress, Pages, link};
 
 /// The permits of each node. An unanswered request holds one, and another for each 16 KiB.
@@ -26,6 +27,7 @@ pub(super) struct Shared {
     pub route_changes: Notify,
     /// Asks the discovery task to look for the primary.
     pub primary_requests: Notify,
+    pub resend_limit: ResendLimit,
     pub shutdown: CancellationToken,
     runtime: Handle,
 }
@@ -74,10 +76,18 @@ pub(super) struct Request {
     pub deadline: Instant,
     /// Its part of the node's window, or 0 once it is answered or its connection has ended.
     pub permit_count: u32,
-    pub is_commit: bool,
+    pub kind: RequestKind,
     /// When a commit was sent, while it holds a slot of the node's `commit_window`.
     pub sent_at: Option<Instant>,
     pub caller: Caller,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RequestKind {
+    Read,
+    Commit,
+    /// `CLUSTER.WAIT`, whose late reply is no reason for a heartbeat.
+    Wait,
 }
 
 pub(super) enum Caller {
@@ -114,6 +124,7 @@ impl Shared {
             state: Mutex::new(state),
             route_changes: Notify::new(),
             primary_requests: Notify::new(),
+            resend_limit: ResendLimit::new(Instant::now()),
             shutdown: CancellationToken::new(),
             runtime: Handle::current(),
         }
@@ -140,7 +151,7 @@ impl Shared {
             is_reachable: false,
             is_ready: false,
             window: Arc::new(Semaphore::new(WINDOW_PERMITS as usize)),
-            commit_window: CommitWindow::new(),
+            commit_window: CommitWindow::new(Instant::now()),
             requests: FxHashMap::default(),
             batch: Vec::new(),
             batch_request_count: 0,
@@ -196,7 +207,6 @@ impl State {
         index: usize,
         tag: u64,
         response: Response,
-        link_delay: Duration,
         now: Instant,
         wakers: &mut Vec<Waker>,
     ) -> u32 {
@@ -205,7 +215,7 @@ impl State {
         if let Entry::Occupied(mut entry) = node.requests.entry(tag) {
             let request = entry.get_mut();
             if let Some(sent_at) = request.sent_at.take() {
-                node.commit_window.record_reply(sent_at, link_delay, now);
+                node.commit_window.record_reply(sent_at, now);
             }
             permit_count = std::mem::take(&mut request.permit_count);
             is_delivered = request.deliver_response(response, wakers);

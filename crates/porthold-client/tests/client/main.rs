@@ -3,4 +3,5 @@
 mod commits;
 mod connections;
 mod mock;
+mod overload;
 mod queries;

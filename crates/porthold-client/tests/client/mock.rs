@@ -1,4 +1,4 @@
-//! Nodes that answer handshakes, `PING` and `CLUSTER.NODES`, and pass every other request to the test.
+//! Nodes that answer handshakes, `PING` and `CLUSTER.*`, and pass every other request to the test.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +32,8 @@ pub struct MockNode {
     pub stale_primary: Option<(usize, u64)>,
     /// The `CLUSTER.NODES` requests that it has received.
     pub listing_count: usize,
+    /// The `CLUSTER.WAIT` requests that it has received.
+    pub wait_count: usize,
 }
 
 #[derive(Default)]
@@ -192,6 +194,10 @@ async fn serve_connection(
                 transferred_at += transfer_time;
                 tokio::time::sleep_until(transferred_at).await;
             }
+            if words[0] == "CLUSTER.WAIT" {
+                tokio::spawn(answer_wait(state.clone(), request, words));
+                continue;
+            }
             let mut state = state.lock();
             state.nodes[node_index].listing_count += usize::from(words[0] == "CLUSTER.NODES");
             match answer_control_command(&state, node_index, &words[0]) {
@@ -203,6 +209,20 @@ async fn serve_connection(
         }
     }
     state.lock().nodes[node_index].connection_count -= 1;
+}
+
+async fn answer_wait(state: Arc<Mutex<MockState>>, request: MockRequest, words: Vec<String>) {
+    state.lock().nodes[request.node_index].wait_count += 1;
+    let get_epoch = || {
+        let state = state.lock();
+        state.nodes[request.node_index].stale_primary.map_or(state.epoch, |(_, epoch)| epoch)
+    };
+    let known_epoch: u64 = words[1].parse().unwrap();
+    let wait_timeout = Duration::from_millis(words[2].parse().unwrap());
+    let _ = timeout(wait_timeout, wait_until(|| get_epoch() > known_epoch)).await;
+    if !state.lock().nodes[request.node_index].is_paused && !request.output.is_closed() {
+        request.send_reply(&format!(":{}", get_epoch()));
+    }
 }
 
 fn answer_control_command(state: &MockState, index: usize, name: &str) -> Option<String> {
