@@ -14,7 +14,7 @@ use porthold_core::{
 use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::TransferProgress;
 use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest, is_backup};
@@ -23,8 +23,8 @@ use super::listing::ShardListing;
 use super::restore::{RestorePlan, create_deadline, fence_writer, has_outcomes, restore_backup};
 use crate::commit_writer::{CommitPool, Operations};
 use crate::error::PathContext;
-use crate::retry::{STALL_TIMEOUT, retry_until};
-use crate::{Cluster, Error, Result};
+use crate::retry::{POLL_INTERVAL, STALL_TIMEOUT, retry_until};
+use crate::{Cluster, Error, NodeReport, ProcessState, Result};
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 const PRIMARY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -269,9 +269,13 @@ impl Cluster {
                         None => (log, status) = self.prepare_restore(&manifest).await?,
                     }
                 };
-                restore_backup(&log, writer, reader, plan, report_progress).await?;
-                let Some(primary) = primary else { return Ok(()) };
-                self.restore_primary(&primary.name).await
+                let end_lsn = restore_backup(&log, writer, reader, plan, report_progress).await?;
+                let staleness_deadline = Instant::now() + self.config.settings.max_staleness;
+                if let Some(primary) = primary {
+                    self.restore_primary(&primary.name).await?;
+                }
+                self.wait_for_computes(end_lsn, staleness_deadline).await;
+                Ok(())
             }
             None => {
                 self.refuse_sqlite("an import of raw pages").await?;
@@ -293,6 +297,24 @@ impl Cluster {
             )));
         }
         Ok(())
+    }
+
+    /// Waits until every compute has replayed the import through `end_lsn` or is stopped, or until
+    /// `staleness_deadline`, after which the others refuse `MIN` reads.
+    ///
+    /// The unused database's own LSNs can exceed a token from the backup's source, so a compute that
+    /// has not replayed the import would answer that token with an unwritten page.
+    async fn wait_for_computes(&self, end_lsn: Lsn, staleness_deadline: Instant) {
+        let computes = self.list_computes();
+        let is_current_or_stopped = |report: &NodeReport| {
+            report.state == ProcessState::Stopped || report.lsn.is_some_and(|lsn| lsn >= end_lsn)
+        };
+        while Instant::now() < staleness_deadline {
+            if self.query_nodes(&computes).await.iter().all(is_current_or_stopped) {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Checks that this database is new, and returns a client of its log and the status that was checked.

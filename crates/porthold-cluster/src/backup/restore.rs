@@ -142,15 +142,15 @@ pub(super) async fn fence_writer(
     }
 }
 
-/// Appends the records of `reader` to the `writer` of [`fence_writer`]. Returns once a primary can start.
-/// `on_progress` gets the length of the records that were sent.
+/// Appends the records of `reader` to the `writer` of [`fence_writer`]. Returns the LSN of the last
+/// once a primary can start. `on_progress` gets the length of the records that were sent.
 pub(super) async fn restore_backup(
     log: &LogClient,
     writer: Box<dyn LogWriter>,
     mut reader: BackupReader<impl Read>,
     plan: RestorePlan,
     mut on_progress: impl FnMut(u64),
-) -> Result<()> {
+) -> Result<Lsn> {
     let RestorePlan { above_lsn, id_record_count, record_bytes, forgotten_age, log_retention } =
         plan;
     let mut writer = ImportWriter::new(writer, log_retention);
@@ -206,7 +206,7 @@ pub(super) async fn restore_backup(
     }
     let deadline = create_deadline() + RECORDING_TIMEOUT_PER_BATCH * id_record_count;
     log.read_commit_ids(backup_lsn, end_lsn, deadline).try_next().await?;
-    Ok(())
+    Ok(end_lsn)
 }
 
 #[cfg(test)]

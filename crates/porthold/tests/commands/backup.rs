@@ -145,6 +145,27 @@ fn an_import_into_a_running_cluster_continues_above_the_given_lsn() {
 }
 
 #[test]
+fn a_lagging_replica_serves_no_page_of_the_unused_database_after_an_import() {
+    let workspace = Workspace::start_cluster("--replicas 1 --shards 1 --copies 1");
+    workspace.run(&format!("up --detach --dir source --replicas 0 --shards 1 {SMALL_CACHE}"));
+    let payment = "TXN.COMMIT payment ADD 1 0 100";
+    let lsn = call_primary(&workspace, "--dir source", payment).unwrap().as_u64().unwrap();
+    workspace.run(&format!("export backup --dir source --at {lsn}"));
+    workspace.run("down --dir source");
+    // The target's own epoch records reach past the payment's LSN.
+    while workspace.get_lsn("replica-0") <= lsn {
+        workspace.run("promote replica-0");
+        workspace.run("promote primary");
+    }
+    assert_eq!(workspace.read_number("replica-0", 1), 0);
+
+    workspace.run("fault lag replica-0");
+    workspace.run("import backup");
+    let read = format!("PAGE.READ MIN {lsn} FORMAT I64 1 0 8");
+    assert_error(workspace.call("replica-0", &read), "TIMEOUT");
+}
+
+#[test]
 fn a_database_whose_import_was_interrupted_serves_nothing() {
     let workspace = Workspace::start_cluster("--replicas 1 --candidates 1 --shards 1 --copies 1");
     workspace.run(&format!("up --detach --dir source --replicas 0 --shards 1 {SMALL_CACHE}"));
