@@ -1,7 +1,6 @@
 """Shared functions of the cache scripts."""
 
 import itertools
-import os
 import sys
 from cluster import ReplyError, wait_until
 
@@ -36,17 +35,6 @@ def commit_operations(connection, *operations):
     )
 
 
-def write_filler(connection, mib_count, first_page=10_000_000):
-    """Appends `mib_count` MiB to the log, by overwriting 128 pages from `first_page`."""
-    for _ in range(mib_count):
-        image = os.urandom(8192)
-        lsn = commit_operations(
-            connection,
-            *[item for index in range(128) for item in ("WRITE", first_page + index, 0, image)],
-        )
-    return lsn
-
-
 def read_pages(connection, pages):
     pages = list(pages)
     for start in range(0, len(pages), 250):
@@ -70,12 +58,3 @@ def start_until_ready(cluster, name, *options):
 def run_fault(cluster, *arguments):
     status, output = cluster.run_command("fault", *arguments)
     require(status == 0, f"fault arguments={arguments} output={output}")
-
-
-def wait_for_truncation(cluster, lsn, timeout=40):
-    """Waits until no log node has the records up to `lsn`."""
-
-    def is_truncated():
-        return all(cluster.get_metrics(name).get("log_start_lsn", 0) > lsn for name in cluster.logs)
-
-    require(wait_until(is_truncated, timeout, 0.5) is not None, f"the log still holds lsn={lsn}")

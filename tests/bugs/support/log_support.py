@@ -6,12 +6,11 @@ import os
 import random
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import cluster
+from support import call_with_retry
 
-RETRIED_KINDS = ("OVERLOADED", "TIMEOUT", "UNKNOWN", "LOADING", "READONLY")
 MIB = 1 << 20
 CLONE_NEWNS = 0x20000
 GENERATOR = random.Random()
@@ -20,22 +19,6 @@ GENERATOR = random.Random()
 def exit_with(status, message):
     print(message, flush=True)
     sys.exit(status)
-
-
-def call_with_retry(nodes, name, *arguments, timeout=30):
-    """Resends a command until its reply is final, or for `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while True:
-        try:
-            connection = nodes.connect(name)
-            reply = connection.call(*arguments)
-            connection.close()
-        except OSError as error:
-            reply = cluster.ReplyError(f"UNKNOWN {error}")
-        is_transient = isinstance(reply, cluster.ReplyError) and reply.kind in RETRIED_KINDS
-        if not is_transient or time.monotonic() > deadline:
-            return reply
-        time.sleep(0.05)
 
 
 def create_page_commit(first_page, page_count, timeout_ms=10000):
@@ -85,14 +68,6 @@ def split_log_nodes(nodes):
     return leader, *(name for name in nodes.logs if name != leader)
 
 
-def list_files(nodes, name, suffix):
-    return sorted(
-        entry
-        for entry in os.listdir(os.path.join(nodes.directory, name, "data"))
-        if entry.endswith(suffix)
-    )
-
-
 @contextlib.contextmanager
 def mount_small_disk(nodes, name, mebibytes):
     """Gives node `name` a tmpfs, in a private mount namespace. Call it before any thread or node starts."""
@@ -109,11 +84,6 @@ def mount_small_disk(nodes, name, mebibytes):
     finally:
         nodes.kill_node(name)
         subprocess.run(["umount", "--lazy", path])
-
-
-def measure_free_mib(path):
-    statistics = os.statvfs(path)
-    return statistics.f_bavail * statistics.f_frsize // MIB
 
 
 def stall_segment_writes(pid):

@@ -55,18 +55,6 @@ def get_received_bytes(nodes, name):
     return int(line.split(":")[1].split()[0])
 
 
-def set_packet_loss(nodes, name, percent):
-    """Drops `percent` of the packets to and from node `name`, at their receivers."""
-    for other in nodes.nodes:
-        match = "iifname eth0" if other == name else f"ip saddr {nodes.network.hosts[name]}"
-        rules = "flush ruleset\n" + bool(percent) * (
-            f"table ip loss {{\nchain input {{\ntype filter hook input priority 0;\n{match} numgen random mod 100 < {percent} drop\n}}\n}}\n"
-        )
-        subprocess.run(
-            [*nodes.network.prefixes[other], "nft", "-f", "-"], input=rules, text=True, check=True
-        )
-
-
 def create_payment(page_count):
     return ["TXN.COMMIT", create_uuid7(random), "ADD", random.randrange(page_count), 0, 1]
 
