@@ -286,6 +286,7 @@ class RestoreTest(unittest.TestCase):
         self.run_porthold("down")
         shutil.rmtree(data)
         copy.rename(data)
+        self.run_porthold("new-incarnation", data / "log-0")
         self.run_porthold("mark-restored", *data.glob("log-[0-9]"))
         address = self.start_cluster()
 
