@@ -1,6 +1,6 @@
 # A replica answered a kept token from before the import
 
-- **Found by** `tests/bugs/fixed/short_backup_accepts_lost_token.py`, which failed 8 of 14 runs of 0.4.0 on a loaded machine.
+- **Found by** `tests/bugs/fixed/short_backup_accepts_lost_token.py`, which failed 10 of 16 runs of 0.4.0 on a loaded machine.
 - **Symptom:** Right after `porthold import` into a running cluster, a replica answered `MIN 77`, a token at the backup's LSN, with a balance of 0 instead of 100.
 - **Cause:** The unused target's own epoch records had reached LSN 204. A replica that had not yet replayed the import was past the token, and served its empty database.
   That needs a token below the length of the unused log, which is at most 1 MiB.
