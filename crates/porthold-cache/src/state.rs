@@ -41,6 +41,7 @@ impl CacheState {
     }
 
     /// Plans a load at `lsn`, which was fixed before this reads the page's bound (invariant 4).
+    #[inline(always)]
     pub(crate) fn plan_load(
         &mut self,
         context: &CacheContext,

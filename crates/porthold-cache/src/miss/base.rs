@@ -1,5 +1,6 @@
 //! The image that a load starts from.
 
+use bytes::Bytes;
 use porthold_core::{Error, Lsn, PageChanges, PageChangesRequest, PageImage, Result};
 
 use super::plan::LoadPlan;
@@ -27,6 +28,11 @@ pub(super) struct Base {
     pub(super) origin: BaseOrigin,
 }
 
+/// Gives `bytes` their own memory. A base that waits for records must not keep a whole reply frame.
+pub(super) fn detach_bytes(bytes: &Bytes) -> Bytes {
+    Bytes::copy_from_slice(bytes)
+}
+
 impl Base {
     pub(super) fn from_stale_frame(image: PageImage) -> Self {
         Self { image, later_changes: Vec::new(), origin: BaseOrigin::StaleFrame }
@@ -39,19 +45,13 @@ impl Base {
         Self { image, later_changes: Vec::new(), origin: BaseOrigin::Zeros }
     }
 
-    /// Validates the page service's reply to a fetch with `not_modified_since`.
-    pub(super) fn from_fetch(
-        plan: &LoadPlan,
-        not_modified_since: Lsn,
-        image: PageImage,
-        origin: BaseOrigin,
-    ) -> Result<Self> {
-        plan.create_page_request(not_modified_since).validate_image(&image, plan.range.len())?;
-        let mut base = Self { image, later_changes: Vec::new(), origin };
-        if base.get_through_lsn() < plan.required_lsn {
-            base.detach_image();
+    /// Takes a validated reply of the page service.
+    #[inline(always)]
+    pub(super) fn from_fetch(plan: &LoadPlan, mut image: PageImage, origin: BaseOrigin) -> Self {
+        if image.through_lsn < plan.required_lsn {
+            image.bytes = detach_bytes(&image.bytes);
         }
-        Ok(base)
+        Self { image, later_changes: Vec::new(), origin }
     }
 
     /// Validates a copy from the source at `index` (invariant 6).
@@ -85,12 +85,8 @@ impl Base {
         Ok(Self { image, later_changes, origin: BaseOrigin::CopySource(index) })
     }
 
-    /// Gives the image its own memory. While it waits for records, it must not keep a whole reply frame.
-    pub(super) fn detach_image(&mut self) {
-        self.image.bytes = self.image.bytes.to_vec().into();
-    }
-
     /// Returns the LSN through which the base, with its later changes, is exact.
+    #[inline(always)]
     pub(super) fn get_through_lsn(&self) -> Lsn {
         let through_lsns = self.later_changes.iter().map(|changes| changes.through_lsn);
         through_lsns.fold(self.image.through_lsn, Lsn::max)

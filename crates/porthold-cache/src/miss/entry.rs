@@ -39,6 +39,7 @@ pub(crate) struct Entry {
 
 impl Entry {
     /// Creates the entry of a load that has sent nothing, unless its records exceed `limits`.
+    #[inline(always)]
     pub(super) fn new(
         context: &CacheContext,
         limits: &LoadLimits,
@@ -65,6 +66,7 @@ impl Entry {
         })
     }
 
+    #[inline(always)]
     pub(super) fn get_cost(&self) -> LoadCost {
         let joined_count = self.waiters.joined.len();
         LoadCost {
@@ -104,6 +106,7 @@ impl Entry {
         Ok(())
     }
 
+    #[inline(always)]
     fn admit_request(
         &mut self,
         context: &CacheContext,
@@ -132,6 +135,7 @@ impl Entry {
     }
 
     /// Admits a request to the page service, which `must_wait` for it to catch up or not.
+    #[inline(always)]
     fn admit_fetch(
         &mut self,
         context: &CacheContext,

@@ -14,7 +14,7 @@ use porthold_core::{
 };
 use tokio::time::Instant;
 
-use super::base::{Base, BaseOrigin};
+use super::base::{Base, BaseOrigin, detach_bytes};
 use super::build::LoadParts;
 use super::plan::LoadPlan;
 use crate::context::CacheContext;
@@ -100,6 +100,7 @@ pub(crate) struct Load {
 
 impl Load {
     /// Plans a load, which starts from `stale_image` if there is one.
+    #[inline(always)]
     pub(crate) fn new(
         context: &CacheContext,
         history: &History,
@@ -224,6 +225,7 @@ impl Load {
         Some(Request::Records(plan.create_log_request(after_lsn, now)))
     }
 
+    #[inline(always)]
     fn request_base(&mut self, context: &CacheContext, now: Instant) -> Request {
         let Some(source) = self.candidates.pop_first() else {
             return self.request_image(context, None);
@@ -234,6 +236,7 @@ impl Load {
         Request::Copy { source, request }
     }
 
+    #[inline(always)]
     fn request_image(&mut self, context: &CacheContext, send_at: Option<Instant>) -> Request {
         let plan = &self.plan;
         let mut not_modified_since = plan.required_lsn;
@@ -272,6 +275,7 @@ impl Load {
     }
 
     /// Validates and keeps `reply`, or returns false if it was not awaited. An error ends the load.
+    #[inline(always)]
     pub(super) fn handle_reply(
         &mut self,
         context: &CacheContext,
@@ -297,16 +301,7 @@ impl Load {
                 self.drop_copy(context, source, CopyOutcome::Invalid);
             }
             (Reply::Image(result), &BaseState::Fetching { not_modified_since, origin }, _) => {
-                let create_base =
-                    |image| Base::from_fetch(&self.plan, not_modified_since, image, origin);
-                self.base = match result.and_then(create_base) {
-                    Ok(base) => BaseState::Ready(base),
-                    Err(error @ Error::Corrupt(_)) => {
-                        tracing::warn!(%error, "retrying the fetch");
-                        BaseState::Invalid
-                    }
-                    Err(error) => return Err(error),
-                };
+                self.handle_image(result, not_modified_since, origin)?;
             }
             (Reply::Records(result), _, &RecordsState::Requested { after_lsn }) => {
                 let request = self.plan.create_log_request(after_lsn, now);
@@ -316,6 +311,30 @@ impl Load {
             _ => return Ok(false),
         }
         Ok(true)
+    }
+
+    #[inline(always)]
+    fn handle_image(
+        &mut self,
+        result: Result<PageImage>,
+        not_modified_since: Lsn,
+        origin: BaseOrigin,
+    ) -> Result<()> {
+        let request = self.plan.create_page_request(not_modified_since);
+        let error = match result {
+            Ok(image) => match request.validate_image(&image, self.plan.range.len()) {
+                Ok(()) => {
+                    self.base = BaseState::Ready(Base::from_fetch(&self.plan, image, origin));
+                    return Ok(());
+                }
+                Err(error) => error,
+            },
+            Err(error @ Error::Corrupt(_)) => error,
+            Err(error) => return Err(error),
+        };
+        tracing::warn!(%error, "retrying the fetch");
+        self.base = BaseState::Invalid;
+        Ok(())
     }
 
     /// Returns the base that a reply of `source` gives, or why it gives none.
@@ -351,7 +370,7 @@ impl Load {
             return Ok(base);
         }
         if self.get_log_start_lsn().is_some_and(|lsn| through_lsn >= lsn) {
-            base.detach_image();
+            base.image.bytes = detach_bytes(&base.image.bytes);
             return Ok(base);
         }
         Err(CopyOutcome::Old)
@@ -403,6 +422,7 @@ impl Load {
     }
 
     /// Moves the parts out if the load is complete. It then awaits only [`Reply::CopyBuildFailure`].
+    #[inline(always)]
     pub(super) fn take_parts(&mut self) -> Option<LoadParts> {
         if !self.is_complete() {
             return None;

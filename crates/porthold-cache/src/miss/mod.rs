@@ -14,6 +14,8 @@
 //! | `sharing` | Keeps a miss's priority and deadline while it shares a load |
 //! | `congestion` | Tracks the latency of fetches, for optional work |
 //! | `fragment` | Chooses between the whole page and the bytes that a commit reads |
+//!
+//! The functions that create or move a load are always inlined. Otherwise each copies hundreds of bytes.
 
 mod base;
 mod build;

@@ -36,6 +36,7 @@ fn copy_record(lsn: Lsn, record: &[u8]) -> PageRecord {
 
 impl LoadPlan {
     /// Plans for a base that is exact through `stale_lsn`, or else for the page service's.
+    #[inline(always)]
     pub(super) fn new(
         context: &CacheContext,
         history: &History,
@@ -118,6 +119,7 @@ impl LoadPlan {
     }
 
     /// Returns a copy of the plan, and moves the records to it.
+    #[inline(always)]
     pub(super) fn take_records(&mut self) -> Self {
         let tail_records = std::mem::take(&mut self.tail_records);
         Self { tail_records, range: self.range.clone(), ..*self }

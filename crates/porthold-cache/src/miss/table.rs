@@ -110,6 +110,7 @@ impl LoadTable {
     }
 
     /// Registers `load`, under the hold of the lock that planned it, and adds its first requests.
+    #[inline(always)]
     pub(crate) fn start_load(
         &mut self,
         context: &CacheContext,

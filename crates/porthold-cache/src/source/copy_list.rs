@@ -14,8 +14,9 @@ use super::copy::CopySource;
 const MAX_SOURCE_COUNT: usize = u8::BITS as usize;
 
 /// The position of a source in its [`CopySourceList`].
+// With a byte, every load and reply would be copied at odd offsets, which stalls store forwarding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct SourceIndex(u8);
+pub(crate) struct SourceIndex(usize);
 
 /// The sources that a miss has yet to ask.
 #[derive(Clone, Copy, Default)]
@@ -31,7 +32,7 @@ impl Candidates {
         if self.is_empty() {
             return None;
         }
-        let index = self.0.trailing_zeros() as u8;
+        let index = self.0.trailing_zeros() as usize;
         self.0 &= !(1 << index);
         Some(SourceIndex(index))
     }
@@ -100,7 +101,7 @@ impl CopySourceList {
     }
 
     pub(crate) fn list_indexes(&self) -> impl Iterator<Item = SourceIndex> + use<> {
-        (0..self.0.len() as u8).map(SourceIndex)
+        (0..self.0.len()).map(SourceIndex)
     }
 
     pub(crate) fn get(&self, index: SourceIndex) -> &ListedSource {
@@ -136,6 +137,6 @@ impl CopySourceList {
 
 impl From<SourceIndex> for usize {
     fn from(index: SourceIndex) -> Self {
-        index.0.into()
+        index.0
     }
 }
