@@ -15,6 +15,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 ## Cache
 
 - [cache-structure](design/cache-structure.md): Hits take no lock, and one lock orders everything else.
+- [cache-seams](design/cache-seams.md): Other tiers supply copies and follow changes through two traits, with no edit to the cache.
 - [sound-seqlock](design/sound-seqlock.md): A sequence lock whose copies are sound in Rust's memory model.
 - [last-written-index](design/last-written-index.md): How to bound the last change of 390 million pages in 64 MiB.
 - [roll-forward](design/roll-forward.md): A miss applies log records to an older image instead of waiting for the page service.

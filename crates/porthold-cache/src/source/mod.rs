@@ -1,5 +1,5 @@
 //! What a cache talks to. A source states the validity interval of what it returns, and the load checks
-//! that, so a wrong or old reply costs time only.
+//! that, so a wrong or old reply costs time only. See `journal/design/cache-seams.md`.
 //!
 //! | Module | Job |
 //! |---|---|
