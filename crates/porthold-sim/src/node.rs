@@ -8,6 +8,7 @@ use porthold_cache::{CacheBuilder, CacheServices};
 use porthold_compute::Compute;
 use porthold_core::{Epoch, LogIndex, LogService, PatchRedo, WallClock};
 use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
 
 use crate::context::{Coverage, trace};
 use crate::copy_sources::CacheTiers;
@@ -66,8 +67,10 @@ impl Node {
         let shared_memory =
             world.shared_memory.as_ref().map(|files| files.prepare_file(context, &node_name));
         let is_compute = node_index < world.parameters.compute_count;
-        let relay_port = (is_compute && world.parameters.has_relays)
-            .then(|| RelayPort::open(world, node_index, log.clone(), relay_link.clone()));
+        let crashed = Arc::new(SetOnce::new());
+        let relay_port = (is_compute && world.parameters.has_relays).then(|| {
+            RelayPort::open(world, node_index, log.clone(), relay_link.clone(), crashed.clone())
+        });
         let counts_records = !is_compute && !world.parameters.log_options.folds_page_changes;
         let tiers = CacheTiers::draw(world, counts_records);
         let engine = Arc::new(if is_compute {
@@ -116,7 +119,7 @@ impl Node {
             runtime: runtime.clone(),
             engine: Arc::downgrade(&engine),
             page_drivers,
-            crashed: Arc::default(),
+            crashed,
         };
         world.endpoints.lock()[node_index] = Some(endpoint);
         let world = world.clone();

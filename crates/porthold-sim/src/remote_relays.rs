@@ -14,7 +14,7 @@ use porthold_core::{Error, Result};
 use porthold_protocol::relay::RelayMessage;
 use porthold_relay::{Connection, RelayNetwork, RelayedLog, TreePosition};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 
 use crate::context::trace;
 use crate::network::{Direction, Link};
@@ -30,22 +30,34 @@ pub(crate) struct RelayPort {
     /// The number of restores before the compute started.
     restore_count: usize,
     runtime: Handle,
+    crashed: Arc<SetOnce<()>>,
 }
 
 impl RelayPort {
     /// Wraps `log` on the current runtime. The computes form a chain, so that a few of them make a
     /// deep tree, and fall back on those further up.
-    pub fn open(world: &World, node_index: usize, log: RemoteLog, link: Arc<Link>) -> Arc<Self> {
+    pub fn open(
+        world: &World,
+        node_index: usize,
+        log: RemoteLog,
+        link: Arc<Link>,
+        crashed: Arc<SetOnce<()>>,
+    ) -> Arc<Self> {
         let World { relay_ports: ports, restore_count, .. } = world;
         let restore_count = *restore_count;
         let parents = (0..node_index).rev().take(3).map(format_node_name).collect();
         let tree =
             TreePosition { name: format_node_name(node_index), level: node_index as u8, parents };
-        let network =
-            Arc::new(RemoteRelays { ports: ports.clone(), link: link.clone(), restore_count });
+        let network = Arc::new(RemoteRelays {
+            ports: ports.clone(),
+            link: link.clone(),
+            restore_count,
+            crashed: crashed.clone(),
+        });
         let connection_limit = link.context.choose(&[1, 12, 12, 12]);
         let relay = RelayedLog::new(Arc::new(log), network, tree, connection_limit);
-        let port = Arc::new(Self { relay, link, restore_count, runtime: Handle::current() });
+        let port =
+            Arc::new(Self { relay, link, restore_count, runtime: Handle::current(), crashed });
         ports.lock().insert(format_node_name(node_index), Arc::downgrade(&port));
         port
     }
@@ -55,6 +67,7 @@ struct RemoteRelays {
     ports: RelayPorts,
     link: Arc<Link>,
     restore_count: usize,
+    crashed: Arc<SetOnce<()>>,
 }
 
 impl RelayNetwork for RemoteRelays {
@@ -68,8 +81,9 @@ impl RelayNetwork for RemoteRelays {
                 Ordering::Greater => self.link.context.count("restore.relay_of_newer_history"),
                 Ordering::Equal => {}
             }
-            let (child_output, relay_input) = open_channel(&self.link, &port.link);
-            let (relay_output, child_input) = open_channel(&port.link, &self.link);
+            let crashes = [self.crashed.clone(), port.crashed.clone()];
+            let (child_output, relay_input) = open_channel(&self.link, &port.link, crashes.clone());
+            let (relay_output, child_input) = open_channel(&port.link, &self.link, crashes);
             let accepted = Box::new(Socket(relay_output, relay_input));
             let relay = port.relay.clone();
             port.runtime.spawn(async move { relay.serve_child(accepted).await });
@@ -79,10 +93,20 @@ impl RelayNetwork for RemoteRelays {
 }
 
 /// Returns the ends of one direction. Its messages in flight outlive their sender.
-fn open_channel(from: &Arc<Link>, to: &Arc<Link>) -> (mpsc::Sender<Bytes>, mpsc::Receiver<Bytes>) {
-    let ((input, mut sent), (delivered, output)) = (mpsc::channel(4), mpsc::channel(4));
-    let (from, to) = (from.clone(), to.clone());
-    from.services.clone().spawn(async move {
+///
+/// A crash drops a process's sockets in an order that depends on process-wide task ids. Each of `crashes`
+/// is set just before, and wakes the channels in an order that depends only on the seed.
+fn open_channel(
+    from: &Arc<Link>,
+    to: &Arc<Link>,
+    crashes: [Arc<SetOnce<()>>; 2],
+) -> (mpsc::Sender<Bytes>, mpsc::Receiver<Bytes>) {
+    let (input, mut sent) = mpsc::channel(4);
+    let (delivered, output) = mpsc::channel(4);
+    let services = from.services.clone();
+    let from = from.clone();
+    let to = to.clone();
+    let forward_messages = async move {
         let mut bodies = Vec::new();
         while sent.recv_many(&mut bodies, 4).await > 0 {
             while to.get_conditions().drops_replies || !from.transmit(Direction::Request).await {
@@ -96,6 +120,17 @@ fn open_channel(from: &Arc<Link>, to: &Arc<Link>) -> (mpsc::Sender<Bytes>, mpsc:
                     return;
                 }
             }
+        }
+    };
+    let wake_on_crash = async move {
+        futures::join!(crashes[0].wait(), crashes[1].wait());
+        std::future::pending().await
+    };
+    services.spawn(async {
+        tokio::select! {
+            biased;
+            () = forward_messages => {}
+            () = wake_on_crash => {}
         }
     });
     (input, output)
