@@ -16,6 +16,7 @@ use prost::Message;
 use raft::eraftpb::Entry;
 
 use super::frame::{Frame, FrameView, Position, measure_frame};
+use super::rows::{Row, Rows};
 
 /// Charged for each payload in memory, which keeps part of a network buffer allocated.
 const PAYLOAD_OVERHEAD_BYTES: u64 = 512;
@@ -23,14 +24,6 @@ const PAYLOAD_OVERHEAD_BYTES: u64 = 512;
 /// The epochs kept from before both the log's start and the horizon. An earlier position cannot
 /// prove its history.
 const KEPT_OLD_EPOCHS: usize = 1024;
-
-#[derive(Clone, Copy, Debug)]
-struct Row {
-    term: u64,
-    end_lsn: u64,
-    /// The end of the entry's frame, which is also the end of its payload.
-    frame_end: Position,
-}
 
 /// Where an entry's payload can be read.
 pub(super) enum Source {
@@ -46,7 +39,7 @@ pub(crate) struct EntryTable {
     /// The epochs of `committed`.
     lineage: Lineage,
     /// The entries after `checkpoint`.
-    rows: VecDeque<Row>,
+    rows: Rows,
     /// The effects of the few entries that have any.
     effects: BTreeMap<u64, Bytes>,
     /// The length of the gap before the record of each entry that has one.
@@ -71,7 +64,7 @@ impl EntryTable {
             lineage: decode_epochs(checkpoint.get_epochs()),
             committed,
             checkpoint,
-            rows: VecDeque::new(),
+            rows: Rows::default(),
             effects: BTreeMap::new(),
             gap_lengths: BTreeMap::new(),
             restore_ids: BTreeMap::new(),
@@ -325,7 +318,8 @@ impl EntryTable {
         while let Some(payload) = self.payloads.front()
             && let remaining = self.payload_bytes - payload.len() as u64 - PAYLOAD_OVERHEAD_BYTES
             && remaining >= tail_bytes
-            && self.rows[self.rows.len() - self.payloads.len()].frame_end <= position
+            && self.get_row(self.get_last_index() + 1 - self.payloads.len() as u64).frame_end
+                <= position
         {
             self.payload_bytes = remaining;
             evicted.extend(self.payloads.pop_front());
@@ -384,7 +378,7 @@ impl EntryTable {
     /// the files that are no longer needed, to be closed outside the lock.
     pub fn truncate(&mut self, checkpoint: LogCheckpoint, start: Position) -> impl Sized + use<> {
         if checkpoint.index > self.checkpoint.index {
-            self.rows.drain(..(checkpoint.index - self.checkpoint.index) as usize);
+            self.rows.remove_front((checkpoint.index - self.checkpoint.index) as usize);
             let excess_count = self.payloads.len().saturating_sub(self.rows.len());
             for payload in self.payloads.drain(..excess_count) {
                 self.payload_bytes -= payload.len() as u64 + PAYLOAD_OVERHEAD_BYTES;
@@ -412,18 +406,12 @@ impl EntryTable {
     }
 
     fn get_row(&self, index: u64) -> Row {
-        self.rows[(index - self.checkpoint.index - 1) as usize]
+        self.rows.get((index - self.checkpoint.index - 1) as usize).expect("the entry is retained")
     }
 
     /// Returns the last entry that ends at or below `lsn`, or else the checkpoint's index.
     fn find_last_index_through(&self, lsn: u64) -> u64 {
-        // Most lookups are for the newest entries, which are in the processor's cache.
-        let newer_count = self.rows.iter().rev().take(8).position(|row| row.end_lsn <= lsn);
-        let row_count = newer_count.map_or_else(
-            || self.rows.partition_point(|row| row.end_lsn <= lsn),
-            |newer_count| self.rows.len() - newer_count,
-        );
-        self.checkpoint.index + row_count as u64
+        self.checkpoint.index + self.rows.partition_point(|row| row.end_lsn <= lsn) as u64
     }
 
     /// Applies the entries through `index`, and passes their epochs to `add_epoch`.

@@ -8,6 +8,7 @@ mod load;
 mod manifest;
 mod read;
 mod restart_record;
+mod rows;
 mod segment_files;
 mod synced_marker;
 mod verify;
