@@ -48,7 +48,7 @@ impl Compute {
     pub fn is_replay_behind(&self) -> bool {
         let shared = &*self.shared;
         let limit = MIN_BEHIND_TIME.max(shared.config.max_staleness / 4);
-        shared.monitor.oldest_unreached_end.lock().is_some_and(|(sent_at, end_lsn)| {
+        shared.monitor.unreached_ends.lock().front().is_some_and(|&(sent_at, end_lsn)| {
             end_lsn > shared.cache.visible_lsn() && shared.uptime.measure_age(sent_at) > limit
         })
     }

@@ -34,8 +34,9 @@ pub(crate) struct LogMonitor {
     epoch_changes: Notify,
     /// When the last round that succeeded was sent. Each time here is of [`Shared::uptime`].
     pub confirmed_at: CachePadded<Mutex<Option<Duration>>>,
-    /// The oldest end that replay had not reached at the last round, and when it was requested.
-    pub oldest_unreached_end: Mutex<Option<(Duration, Lsn)>>,
+    /// The ends that replay had not reached at the last check, oldest first, with when each was
+    /// requested. There are at most two for each `status_interval` of `max_staleness`.
+    pub unreached_ends: Mutex<VecDeque<(Duration, Lsn)>>,
     /// When `MIN` reads become too stale.
     freshness: Expiry,
 }
@@ -115,6 +116,38 @@ impl Shared {
         !self.monitor.freshness.get_remaining_time(&self.uptime).is_zero()
     }
 
+    /// Resolves once replay has reached a recent end that a round has returned. It never resolves if
+    /// there is none by `deadline`. On a congested link, the next round can take seconds.
+    pub async fn wait_until_fresh(&self, deadline: Deadline) {
+        loop {
+            self.check_unreached_ends();
+            if self.is_fresh() {
+                return;
+            }
+            let oldest = self.monitor.unreached_ends.lock().front().copied();
+            let Some((_, end_lsn)) = oldest else { break };
+            if self.cache.wait_for_lsn(end_lsn, deadline).await.is_err() {
+                break;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Extends the freshness by the ends that replay has reached, and drops those that are too old.
+    fn check_unreached_ends(&self) {
+        // `is_replay_behind` must find an end that is older than its limit.
+        let max_end_age = self.config.max_staleness.max(4 * crate::confirmation::MIN_BEHIND_TIME);
+        let mut unreached_ends = self.monitor.unreached_ends.lock();
+        while let Some(&(sent_at, end_lsn)) = unreached_ends.front() {
+            if end_lsn <= self.cache.visible_lsn() {
+                self.extend_freshness(sent_at);
+            } else if self.uptime.measure_age(sent_at) < max_end_age {
+                break;
+            }
+            unreached_ends.pop_front();
+        }
+    }
+
     /// Records that the visible LSN has reached the end returned by a request sent at `sent_at`.
     pub fn extend_freshness(&self, sent_at: Duration) {
         self.monitor.freshness.extend_to(sent_at.saturating_add(self.config.max_staleness));
@@ -124,8 +157,6 @@ impl Shared {
 /// Sends one round at a time, for the life of the compute.
 pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
     let (monitor, config) = (&shared.monitor, &shared.config);
-    // Ends that replay has not reached, at most two for each `status_interval` of `max_staleness`.
-    let mut unreached_ends: VecDeque<(Duration, Lsn)> = VecDeque::new();
     let (mut last_sample_at, mut interval) = (None, Duration::ZERO);
     let (mut status_timeout, mut warned_at) = (MIN_STATUS_TIMEOUT, Instant::now());
     loop {
@@ -160,7 +191,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                     || last_sample_at.is_none_or(|at| sent_at - at >= config.status_interval / 2)
                 {
                     last_sample_at = Some(sent_at);
-                    unreached_ends.push_back((sent_at, status.end_lsn));
+                    monitor.unreached_ends.lock().push_back((sent_at, status.end_lsn));
                     shared.driver_wakeup.notify_one();
                 }
             }
@@ -172,17 +203,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 }
             }
         }
-        // `is_replay_behind` must find an end that is older than its limit.
-        let max_end_age = config.max_staleness.max(4 * crate::confirmation::MIN_BEHIND_TIME);
-        while let Some(&(sent_at, end_lsn)) = unreached_ends.front() {
-            if end_lsn <= shared.cache.visible_lsn() {
-                shared.extend_freshness(sent_at);
-            } else if shared.uptime.measure_age(sent_at) < max_end_age {
-                break;
-            }
-            unreached_ends.pop_front();
-        }
-        *monitor.oldest_unreached_end.lock() = unreached_ends.front().copied();
+        shared.check_unreached_ends();
         if let Ok(round) = round {
             round.send_reply(result);
         }

@@ -112,8 +112,16 @@ impl Compute {
                 return Ok(snapshot);
             }
         }
-        // A `Min` read on a stale compute is answered only if it can be made linearizable.
-        self.shared.wait_for_log_end(deadline).await?;
+        if matches!(position, Position::Min(_)) {
+            // A stale compute answers once it is fresh again, or the read is linearizable.
+            tokio::select! {
+                biased;
+                () = Box::pin(self.shared.wait_until_fresh(deadline)) => self.shared.check_ready()?,
+                outcome = self.shared.wait_for_log_end(deadline) => outcome?,
+            }
+        } else {
+            self.shared.wait_for_log_end(deadline).await?;
+        }
         Ok(cache.snapshot())
     }
 }

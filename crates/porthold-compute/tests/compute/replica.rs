@@ -109,6 +109,22 @@ async fn confirmation_counts_only_once_replay_reaches_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn confirmation_counts_as_soon_as_replay_reaches_it_although_the_next_is_late() {
+    let cluster = Cluster::new();
+    let replica = cluster.start_replica().await;
+    replica.log.gates().stream.hold_all();
+    let lsn = commit_number(&cluster, 1, 7);
+    sleep(Duration::from_millis(5100)).await;
+    replica.log.gates().status.replies.hold_all();
+    let resume_replay = async {
+        sleep(Duration::from_millis(100)).await;
+        replica.log.gates().stream.open();
+    };
+    let (read, ()) = tokio::join!(replica.read_number(Position::Min(Lsn(0)), 1), resume_replay);
+    assert_eq!(read, Ok((7, lsn)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn confirmation_counts_from_when_it_was_requested() {
     let cluster = Cluster::new();
     let max_staleness = Duration::from_millis(300);
