@@ -75,22 +75,33 @@ struct Source<S: Sources> {
     stream: ProgressStream<S::Batch>,
     start_lsn: Lsn,
     received_lsn: Lsn,
+    /// What the next [`Self::read_progress`] returns.
+    unread: Option<Progress<S::Batch>>,
 }
 
 impl<S: Sources> Source<S> {
     async fn open(sources: Arc<S>, index: usize, start_lsn: Lsn) -> Result<Self> {
         let (handle, stream) = sources.open_source(index, start_lsn).await?;
-        Ok(Self { index, handle, stream, start_lsn, received_lsn: start_lsn })
+        Ok(Self { index, handle, stream, start_lsn, received_lsn: start_lsn, unread: None })
     }
 
     /// Cancel safe.
     async fn read_progress(&mut self) -> (usize, Result<Progress<S::Batch>>) {
+        if let Some(progress) = self.unread.take() {
+            return (self.index, Ok(progress));
+        }
         let describe_end = || Err(Error::Unavailable("the subscription ended".into()));
         let progress = self.stream.next().await.unwrap_or_else(describe_end);
         if let Ok((lsn, _)) = progress {
             self.received_lsn = lsn;
         }
         (self.index, progress)
+    }
+
+    /// Returns the source once it sends something, or `None` if it fails.
+    async fn wait_for_progress(mut self) -> Option<Self> {
+        self.unread = Some(self.read_progress().await.1.ok()?);
+        Some(self)
     }
 }
 
@@ -123,6 +134,9 @@ struct Subscription<S: Sources> {
     /// When the source was selected or last sent something, and the [`GRACE_PERIOD`] from then, or 0.
     heard_at: Instant,
     grace_period: Duration,
+    /// The source that was lost for its silence, until another is found. On a full link it may only
+    /// be starved, and any other would start the batch again.
+    silent: Option<Source<S>>,
     /// The source on trial.
     alternative: Option<Source<S>>,
     openings: FuturesUnordered<BoxFuture<'static, (usize, Result<Source<S>>)>>,
@@ -165,6 +179,7 @@ pub fn follow_sources<S: Sources>(
         current: None,
         heard_at: now,
         grace_period: Duration::ZERO,
+        silent: None,
         alternative: None,
         openings: FuturesUnordered::new(),
         grace_trials: vec![None; trial_times.len()],
@@ -242,7 +257,12 @@ impl<S: Sources> Subscription<S> {
         self.failover.attempt_extension = self.grace_period;
         let plan = self.failover.plan_attempts(self.rank_candidates(Duration::MAX), HEDGE_DELAY);
         let attempt = |index| Source::open(self.sources.clone(), index, self.position);
-        let source = self.failover.race_plan(&plan, attempt).await?;
+        let resumed = OptionFuture::from(self.silent.take().map(Source::wait_for_progress));
+        let source = tokio::select! {
+            biased;
+            Some(Some(source)) = resumed => source,
+            source = self.failover.race_plan(&plan, attempt) => source?,
+        };
         self.failover.attempt_extension = Duration::ZERO;
         self.set_source(Some(source));
         Ok(())
@@ -290,7 +310,10 @@ impl<S: Sources> Subscription<S> {
         match liveness {
             Liveness::Lost if S::HAS_HEARTBEATS => {
                 self.grace_period = next_grace_period;
-                return self.close_source(index, &Error::Unavailable("it is silent".into()));
+                tracing::info!(index, "the source of a subscription is silent");
+                self.silent = self.current.take();
+                self.close_source(index, &Error::Unavailable("it is silent".into()));
+                return self.set_source(None);
             }
             Liveness::Silent if S::HAS_HEARTBEATS && self.alternative.is_some() => {
                 self.grace_period = next_grace_period;

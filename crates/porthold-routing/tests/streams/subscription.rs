@@ -186,6 +186,20 @@ async fn receives_a_record_whose_chunks_outlast_the_silence_timeout() {
     }
 }
 
+/// The only node stalls for 2.5 s inside a record of 8 s, and a new connection takes longer than that.
+#[tokio::test(start_paused = true)]
+async fn continues_a_record_on_a_silent_source_that_resumes_before_its_replacement() {
+    let record_bytes = 16_000_000;
+    let scenario = Scenario::new(|index, ms| Node {
+        is_stalled: (9000..11_500).contains(&ms),
+        handshake_ms: if ms < 1000 { 0 } else { 1000 },
+        nanoseconds_per_byte: HALF_RATE,
+        ..create_refusing(index > 0)
+    });
+    let scenario = Scenario { duration: 16 * SECOND, record_bytes, ..scenario };
+    assert_eq!(scenario.run_subscriber().await.lsn.0, record_bytes);
+}
+
 #[tokio::test(start_paused = true)]
 async fn replaces_a_silent_source_although_a_handshake_outlasts_the_attempt_timeout() {
     let scenario = Scenario::new(|_, ms| Node {
