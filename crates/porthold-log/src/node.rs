@@ -229,13 +229,13 @@ impl Node for LogNode {
             ("log_subscribers", shared.subscribers.receiver_count() as u64),
             ("log_shard_subscribers", shared.shard_subscribers.receiver_count() as u64),
             ("log_shard_split_bytes_total", shared.shard_cache.split_bytes.load(Ordering::Relaxed)),
-            ("log_index_bytes", shared.index.count_memory_bytes() as u64),
             ("log_result_cache_bytes", result_cache_bytes),
             ("log_result_cache_misses_total", result_miss_count),
             ("log_observed_lsn", shared.observations.get_highest_lsn()),
             ("log_indexed_lsn", shared.index.get_end_lsn().0),
             ("log_merged_pages_total", shared.index.get_merged_page_count()),
         ];
+        values.extend(shared.index.list_size_metrics());
         let mut lsn = Lsn(0);
         if let Some(storage) = shared.storage.get() {
             let table = storage.table.read();

@@ -14,7 +14,7 @@ pub struct LogOptions {
     /// How much log one complete run of the per-page index covers.
     pub index_run_bytes: u64,
     /// The memory bound of the per-page index, which takes about 24 bytes for each page change.
-    /// Beyond it, the oldest intervals are answered with `TOOOLD`.
+    /// Beyond it, the oldest part moves to files. The default holds 2 GiB of payments.
     pub max_index_bytes: usize,
     /// The memory bound of the cached results of per-page reads.
     pub result_cache_bytes: u64,
@@ -45,7 +45,7 @@ impl Default for LogOptions {
             segment_bytes: 64 << 20,
             tail_bytes: 32 << 20,
             index_run_bytes: 64 << 20,
-            max_index_bytes: 2 << 30,
+            max_index_bytes: 560 << 20,
             result_cache_bytes: 256 << 20,
             remembered_commit_ids: REMEMBERED_COMMIT_IDS,
             searchable_dated_ids: SEARCHABLE_DATED_IDS,

@@ -9,7 +9,8 @@ Not counting overwritten patches would have mended only some patterns.
 
 **Test.** `index_keeps_no_copy_of_a_page_that_is_rewritten_whole`.
 
-**Open.** That still exceeds the rule of about 24 bytes. `index_of_hot_pages_fits_the_sizing_rule` measures 52, and is expected to fail.
+That still exceeded the rule of about 24 bytes, with 52 in a test. The index's memory is now [bounded whatever it holds](../../design/log-index-on-disk.md), folds included,
+which `hot_pages_and_wide_discards_stay_within_the_memory_bound` checks.
 
 **Cost.** A read of a page with a few large, partly overlapping changes reads more patches from the log. The limit is still 255 for each run. Not timed.
 

@@ -19,6 +19,7 @@ const LOG_MEMORY_OVERHEAD_BYTES: f64 = 500e6;
 const LOG_INDEX_SHARE: f64 = 24.0 / 79.0;
 /// The index of the dated ids has 3.2 bytes for each entry of 40.
 const LOG_ID_INDEX_SHARE: f64 = 0.08;
+const MAX_LOG_INDEX_BYTES: f64 = (560 << 20) as f64;
 const PAGE_MEMORY_OVERHEAD_BYTES: f64 = 400e6;
 const PAGE_INDEX_SHARE: f64 = 0.04;
 
@@ -102,7 +103,7 @@ impl Sizing<'_> {
             }
             (Role::Log, Resource::Memory) => Some(
                 LOG_MEMORY_OVERHEAD_BYTES
-                    + LOG_INDEX_SHARE * log_bytes
+                    + MAX_LOG_INDEX_BYTES.min(LOG_INDEX_SHARE * log_bytes)
                     + get_gauge("log_result_cache_bytes")
                     + LOG_ID_INDEX_SHARE * get_gauge("log_dated_id_bytes"),
             ),

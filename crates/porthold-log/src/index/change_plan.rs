@@ -8,7 +8,7 @@ use porthold_core::{Lsn, PageId, Result};
 
 use super::fold_cache::{CachedFold, FoldedChanges};
 use super::step::{Step, fold_steps};
-use super::{PageIndex, Runs, run};
+use super::{PageIndex, run};
 use crate::storage::Storage;
 
 /// How to compute the changes to `page` in `(after_lsn, through_lsn]`.
@@ -24,49 +24,66 @@ pub(crate) struct ChangePlan<'a> {
     newer_count: usize,
 }
 
-impl Runs {
-    /// As [`run::plan_changes`], for an interval that is indexed, or empty.
-    fn plan_changes(
-        &self,
-        page: PageId,
-        after_lsn: Lsn,
-        through_lsn: Lsn,
-        steps: &mut Vec<Step>,
-    ) -> ControlFlow<()> {
-        if after_lsn >= through_lsn {
-            return ControlFlow::Continue(());
-        }
-        let first = self.list.partition_point(|run| run.through_lsn <= after_lsn);
-        let last = self.list.partition_point(|run| run.through_lsn < through_lsn);
-        let runs = self.list.range(first..=last).rev().map(|run| &**run);
-        run::plan_changes(runs, page, after_lsn, through_lsn, steps)
-    }
-}
-
 impl PageIndex {
-    /// Finds the changes to `page` in `(after_lsn, through_lsn]`, without I/O.
+    /// Finds the changes to `page` in `(after_lsn, through_lsn]`. Unless `may_block`, it fails if that
+    /// needs the disk or many reads.
     pub fn plan_changes(
         &self,
         page: PageId,
         after_lsn: Lsn,
         through_lsn: Lsn,
+        may_block: bool,
     ) -> Result<ChangePlan<'_>> {
-        let cached = self.folds.find_fold(page, after_lsn, through_lsn);
-        let runs = self.runs.read();
         // A cached fold is no exception, so that the cache cannot change an outcome.
         if after_lsn < through_lsn {
+            let runs = self.runs.read();
             runs.check_start(after_lsn)?;
             runs.check_end(through_lsn)?;
         }
+        let cached = self.folds.find_fold(page, after_lsn, through_lsn);
         let mut steps = Vec::new();
         let (older_end_lsn, newer_start_lsn) = (cached.as_ref())
             .map_or((after_lsn, after_lsn), |fold| (fold.after_lsn, fold.through_lsn));
-        let flow = runs.plan_changes(page, newer_start_lsn, through_lsn, &mut steps);
+        let flow = self.find_steps(page, newer_start_lsn, through_lsn, may_block, &mut steps)?;
         let newer_count = steps.len();
         if flow.is_continue() {
-            _ = runs.plan_changes(page, after_lsn, older_end_lsn, &mut steps);
+            _ = self.find_steps(page, after_lsn, older_end_lsn, may_block, &mut steps)?;
         }
         Ok(ChangePlan { index: self, page, after_lsn, through_lsn, cached, steps, newer_count })
+    }
+
+    /// As [`run::plan_changes`], over the runs in memory and then those in files.
+    fn find_steps(
+        &self,
+        page: PageId,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        may_block: bool,
+        steps: &mut Vec<Step>,
+    ) -> Result<ControlFlow<()>> {
+        if after_lsn >= through_lsn {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let runs = self.runs.read();
+        runs.check_start(after_lsn)?;
+        runs.check_end(through_lsn)?;
+        let in_memory = runs.list.range(runs.find_runs(after_lsn, through_lsn));
+        let in_memory = in_memory.rev().map(|run| &**run);
+        let flow = run::plan_changes(in_memory, page, after_lsn, through_lsn, steps);
+        if flow.is_break() || runs.stored.last().is_none_or(|run| run.through_lsn <= after_lsn) {
+            return Ok(flow);
+        }
+        let stored = runs.stored.clone();
+        drop(runs);
+        for run in stored.iter().rev() {
+            if run.after_lsn < through_lsn
+                && after_lsn < run.through_lsn
+                && run.plan_changes(page, after_lsn, through_lsn, may_block, steps)?.is_break()
+            {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
     }
 }
 

@@ -38,8 +38,8 @@ impl Discards {
         self.root.find_last(&self.entries, page, through_lsn)
     }
 
-    pub fn list_ranges(&self) -> impl Iterator<Item = PageRange> {
-        self.entries.iter().map(|(range, _)| *range)
+    pub fn list_entries(&self) -> impl Iterator<Item = (PageRange, Lsn)> {
+        self.entries.iter().copied()
     }
 
     pub fn len(&self) -> usize {

@@ -1,20 +1,22 @@
 //! The per-page index: immutable runs that cover the log without gaps, newest last.
 //!
 //! New records become small runs, every 20 ms or when a read needs them. Another thread replaces
-//! adjacent runs by a larger one, up to `index_run_bytes`. Nothing is stored: a restarted node
-//! builds the index again, and refuses the intervals that it has not reached.
+//! adjacent runs by a larger one, up to `index_run_bytes`. Beyond `max_index_bytes` of memory it
+//! moves the oldest to files, which a third thread merges. Nothing outlives the process: a restarted
+//! node builds the index again, and refuses the intervals that it has not reached.
 
 mod change_plan;
 mod discards;
+mod files;
 mod fold_cache;
 mod page_sets;
 mod page_table;
 mod page_union;
 mod run;
+mod run_list;
 mod step;
+mod stored;
 
-use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,21 +27,23 @@ use porthold_config::LOG_NODE_COUNT;
 use porthold_core::{Error, Lsn, Result};
 use porthold_server::run_in_time_slices;
 
-pub(crate) use self::change_plan::ChangePlan;
+use self::files::WriteBackoff;
 use self::fold_cache::FoldCache;
 use self::page_sets::{PageSetCache, PendingPageSet};
 use self::run::{Run, RunBuilder};
+use self::run_list::Runs;
 use crate::LogOptions;
 use crate::shared::Shared;
 use crate::storage::Storage;
 
 const EXTEND_INTERVAL: Duration = Duration::from_millis(20);
 const MERGE_INTERVAL: Duration = Duration::from_millis(50);
-/// A read may index this much log itself. Further behind, the node is left to catch up.
-const MAX_READ_INDEX_BYTES: u64 = 16 << 20;
-/// A run is merged with those after it once they cover this many times as much log. A higher
-/// ratio indexes each change fewer times, and leaves more filters to probe.
-const MERGE_RATIO: u64 = 24;
+/// A read may index this fraction of `index_run_bytes` itself. Further behind, the node is left to
+/// catch up.
+const READ_INDEX_DIVISOR: u64 = 4;
+/// While its files cannot be written, or not fast enough, the index exceeds `max_index_bytes` by about
+/// this many times `index_run_bytes`. Then it stops growing, and clients use the other nodes.
+const MAX_EXCESS_RUNS: usize = 4;
 
 pub(crate) struct PageIndex {
     /// How much log a complete run covers.
@@ -47,7 +51,10 @@ pub(crate) struct PageIndex {
     /// A run is complete once it reaches an LSN that is this far below a multiple of `run_bytes`.
     /// It differs between nodes, so that no two of them merge a complete run at the same time.
     phase_bytes: u64,
+    max_memory_bytes: usize,
     runs: RwLock<Runs>,
+    /// Where the index stops growing while it is full, and otherwise `u64::MAX`. See [`MAX_EXCESS_RUNS`].
+    max_lsn: AtomicU64,
     /// Held while the run at the end is built.
     extend_lock: Mutex<()>,
     page_sets: Mutex<PageSetCache>,
@@ -55,24 +62,34 @@ pub(crate) struct PageIndex {
     fold_miss_count: AtomicU64,
 }
 
-/// Runs that cover `(start_lsn, end_lsn]`.
-#[derive(Default)]
-struct Runs {
-    start_lsn: Lsn,
-    end_lsn: Lsn,
-    list: VecDeque<Arc<Run>>,
-}
-
 pub(crate) fn start_indexing(shared: &Arc<Shared>) {
     shared.spawn_periodic("log-index", EXTEND_INTERVAL, |shared, storage| {
-        shared.index.drop_oldest_runs(shared, storage, &shared.index.extend_lock.lock());
+        shared.index.drop_truncated_runs(storage, &shared.index.extend_lock.lock());
         let committed_lsn = Lsn(storage.table.read().get_committed().end_lsn);
         shared.index.extend_through(shared, storage, committed_lsn)
     });
-    shared.spawn_periodic("log-index-merge", MERGE_INTERVAL, |shared, storage| {
-        shared.index.page_sets.lock().evict_sets();
-        while shared.index.merge_runs(storage)? && !shared.stop.is_cancelled() {}
-        Ok(())
+    let mut backoff = WriteBackoff::default();
+    shared.spawn_periodic("log-index-merge", MERGE_INTERVAL, move |shared, storage| {
+        let index = &shared.index;
+        loop {
+            index.page_sets.lock().evict_sets();
+            index.drop_damaged_runs();
+            let has_progress = index.store_oldest_runs(shared, storage, &mut backoff)
+                || index.merge_runs(storage)?;
+            if !has_progress || shared.stop.is_cancelled() {
+                return Ok(());
+            }
+        }
+    });
+    let mut backoff = WriteBackoff::default();
+    let interval = shared.options.maintenance_interval;
+    shared.spawn_periodic("log-index-files", interval, move |shared, storage| {
+        loop {
+            shared.index.free_dropped_files(shared);
+            if !shared.index.merge_files(shared, storage, &mut backoff) {
+                return Ok(());
+            }
+        }
     });
 }
 
@@ -82,60 +99,14 @@ fn build_run(storage: &Storage, after_lsn: Lsn, through_lsn: Lsn) -> Result<Arc<
     Ok(Arc::new(builder.finish()?))
 }
 
-impl Runs {
-    fn check_start(&self, lsn: Lsn) -> Result<()> {
-        if lsn < self.start_lsn {
-            return Err(Error::TooOld { lsn, horizon: self.start_lsn });
-        }
-        Ok(())
-    }
-
-    fn check_end(&self, lsn: Lsn) -> Result<()> {
-        if lsn > self.end_lsn {
-            return Err(Error::Unavailable(format!(
-                "the index ends at {}, below {lsn}",
-                self.end_lsn
-            )));
-        }
-        Ok(())
-    }
-
-    /// Returns the index of the run that holds `lsn`, or of the first run if `lsn` is below it.
-    fn find_run(&self, lsn: Lsn) -> Result<usize> {
-        self.check_end(lsn)?;
-        Ok(self.list.partition_point(|run| run.through_lsn < lsn))
-    }
-
-    fn push_run(&mut self, run: Arc<Run>) {
-        self.end_lsn = run.through_lsn;
-        self.list.push_back(run);
-    }
-
-    /// Returns the runs to merge next, and whether the result is complete.
-    fn choose_merge(&self, run_bytes: u64, phase_bytes: u64) -> Option<(Range<usize>, bool)> {
-        let count_bytes = |run: &Run| run.through_lsn.0 - run.after_lsn.0;
-        let find_complete_lsn = |run: &Run| {
-            Lsn(run.after_lsn.0 + run_bytes - (run.after_lsn.0 + phase_bytes) % run_bytes)
-        };
-        // An incomplete run can precede a complete one that was built directly from a backlog.
-        let first = self.list.iter().position(|run| run.through_lsn < find_complete_lsn(run))?;
-        let complete_lsn = find_complete_lsn(&self.list[first]);
-        if complete_lsn <= self.end_lsn {
-            return Some((first..self.find_run(complete_lsn).ok()? + 1, true));
-        }
-        let is_outgrown =
-            |run: &Run| self.end_lsn.0 - run.through_lsn.0 >= MERGE_RATIO * count_bytes(run);
-        let offset = self.list.range(first..).position(|run| is_outgrown(run))?;
-        Some((first + offset..self.list.len(), false))
-    }
-}
-
 impl PageIndex {
     pub fn new(options: &LogOptions, node_id: u64) -> Self {
         Self {
             run_bytes: options.index_run_bytes,
             phase_bytes: options.index_run_bytes * (node_id - 1) / u64::from(LOG_NODE_COUNT),
+            max_memory_bytes: options.max_index_bytes,
             runs: RwLock::default(),
+            max_lsn: AtomicU64::new(u64::MAX),
             extend_lock: Mutex::default(),
             page_sets: Mutex::default(),
             folds: FoldCache::new(options.result_cache_bytes),
@@ -149,11 +120,19 @@ impl PageIndex {
 
     /// Returns the highest LSN that [`Self::extend_for_read`] accepts, if it is committed.
     pub fn get_reachable_lsn(&self) -> Lsn {
-        Lsn(self.get_end_lsn().0 + MAX_READ_INDEX_BYTES)
+        let lsn = self.get_end_lsn().0 + self.run_bytes / READ_INDEX_DIVISOR;
+        Lsn(lsn.min(self.max_lsn.load(Relaxed)))
     }
 
-    pub fn count_memory_bytes(&self) -> usize {
-        self.runs.read().list.iter().map(|run| run.count_memory_bytes()).sum()
+    /// Returns the names and values of the metrics of the index's size.
+    pub fn list_size_metrics(&self) -> [(&'static str, u64); 3] {
+        let runs = self.runs.read();
+        let file_bytes: u64 = runs.stored.iter().map(|run| run.file.length).sum();
+        [
+            ("log_index_bytes", runs.count_memory_bytes() as u64 + file_bytes),
+            ("log_index_file_bytes", file_bytes),
+            ("log_index_files", runs.stored.len() as u64),
+        ]
     }
 
     /// Indexes the log through the committed `lsn`, unless that is much work. It may block.
@@ -171,7 +150,10 @@ impl PageIndex {
         let after_lsn = self.get_end_lsn();
         let through_lsn = Lsn(storage.table.read().get_committed().end_lsn);
         let plan = storage.plan_log_read(after_lsn, 0).ok()??;
-        if plan.is_in_memory() && through_lsn.0.checked_sub(after_lsn.0)? <= max_bytes {
+        if plan.is_in_memory()
+            && through_lsn.0.checked_sub(after_lsn.0)? <= max_bytes
+            && after_lsn.0 < self.max_lsn.load(Relaxed)
+        {
             let run = build_run(storage, after_lsn, through_lsn).ok()?;
             self.runs.write().push_run(run);
         }
@@ -181,7 +163,10 @@ impl PageIndex {
     fn extend_through(&self, shared: &Shared, storage: &Storage, lsn: Lsn) -> Result<()> {
         while self.get_end_lsn() < lsn && !shared.stop.is_cancelled() {
             let extending = self.extend_lock.lock();
-            self.drop_oldest_runs(shared, storage, &extending);
+            self.drop_truncated_runs(storage, &extending);
+            if self.get_end_lsn().0 >= self.max_lsn.load(Relaxed) {
+                break;
+            }
             let committed_lsn = Lsn(storage.table.read().get_committed().end_lsn);
             let after_lsn = self.get_end_lsn();
             if after_lsn < lsn {
@@ -193,23 +178,17 @@ impl PageIndex {
         Ok(())
     }
 
-    /// Drops what the log has truncated or `max_index_bytes` cannot hold.
-    fn drop_oldest_runs(&self, shared: &Shared, storage: &Storage, _extending: &MutexGuard<()>) {
+    /// Drops what the log has truncated, and updates `max_lsn`.
+    fn drop_truncated_runs(&self, storage: &Storage, _extending: &MutexGuard<()>) {
         let log_start_lsn = Lsn(storage.table.read().get_checkpoint().end_lsn);
-        let max_bytes = shared.options.max_index_bytes;
-        let mut memory_bytes = self.count_memory_bytes();
-        let mut dropped = Vec::new();
-        let mut runs = self.runs.write();
-        runs.start_lsn = runs.start_lsn.max(log_start_lsn);
-        runs.end_lsn = runs.end_lsn.max(log_start_lsn);
-        while let Some(run) = runs
-            .list
-            .pop_front_if(|run| run.through_lsn <= log_start_lsn || memory_bytes > max_bytes)
-        {
-            memory_bytes = memory_bytes.saturating_sub(run.count_memory_bytes());
-            runs.start_lsn = runs.start_lsn.max(run.through_lsn);
-            dropped.push(run);
-        }
+        let dropped = self.runs.write().drop_through(log_start_lsn);
+        drop(dropped);
+        let memory_bytes = self.runs.read().count_memory_bytes();
+        let excess_bytes = memory_bytes.saturating_sub(self.max_memory_bytes);
+        // A read that the node's progress has admitted is still answered.
+        let is_full = excess_bytes > MAX_EXCESS_RUNS * self.run_bytes as usize;
+        let max_lsn = if is_full { self.get_reachable_lsn().0 } else { u64::MAX };
+        self.max_lsn.store(max_lsn, Relaxed);
     }
 
     /// Replaces some adjacent runs by one, and returns whether more may be due at once.
@@ -230,26 +209,28 @@ impl PageIndex {
             run_in_time_slices(|| build_run(storage, after_lsn.max(log_start_lsn), through_lsn))?;
         assert_eq!(merged.through_lsn, through_lsn, "a run ends at the end of an entry");
         let mut runs = self.runs.write();
+        // An older run would not join `merged`.
+        let truncated = runs.drop_through(log_start_lsn);
         let start = runs.list.partition_point(|run| run.through_lsn <= after_lsn);
         let end = runs.list.partition_point(|run| run.through_lsn <= through_lsn);
-        runs.start_lsn = runs.start_lsn.max(log_start_lsn);
         let replaced: Vec<_> = runs.list.drain(start..end).collect();
         if !replaced.is_empty() {
             runs.list.insert(start, merged);
         }
         drop(runs);
+        drop(truncated);
         Ok(is_complete)
     }
 
     /// Returns the page set of the newest part of `(after_lsn, through_lsn]`, which is not empty.
     pub fn find_page_set(&self, after_lsn: Lsn, through_lsn: Lsn) -> Result<PendingPageSet> {
-        let runs: Vec<_> = {
+        let sources = {
             let runs = self.runs.read();
             runs.check_start(Lsn(through_lsn.0 - 1))?;
-            let range = runs.find_run(Lsn(after_lsn.0 + 1))?..=runs.find_run(through_lsn)?;
-            runs.list.range(range).cloned().collect()
+            runs.check_end(through_lsn)?;
+            runs.list_page_sources(after_lsn, through_lsn)
         };
-        Ok(self.page_sets.lock().get_page_set(&runs, through_lsn))
+        Ok(self.page_sets.lock().get_page_set(&sources, through_lsn))
     }
 
     /// Returns how many pages of runs were merged into page sets since the node started.

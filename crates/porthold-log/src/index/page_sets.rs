@@ -8,32 +8,56 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use itertools::Either;
 use porthold_core::{CompactChangedPages, Lsn, Result};
 use porthold_protocol::log_codec::{Packet, encode_page_set};
 use porthold_protocol::wire::LogPageSet;
 
 use super::page_union::merge_pages;
 use super::run::Run;
+use super::stored::StoredPageSet;
 
-/// The most that the runs of one set may hold, unless it has one run. With 390 million pages, such
+/// The most that the sources of one set may hold, unless it has only one. With 390 million pages, such
 /// a set covers 2.8 GiB of uniformly drawn changes in 21 MB.
-const MAX_MERGED_PAGES: usize = 1 << 25;
-const MAX_MERGED_DISCARDS: usize = 1 << 18;
+const MAX_MERGED_PAGES: u64 = 1 << 25;
+const MAX_MERGED_DISCARDS: u64 = 1 << 18;
 /// A cached set serves an interval if it covers at least half of it, which keeps the number of sets
 /// for one compute logarithmic, and at most this fraction of its length outside it.
 const MAX_EXCESS_DIVISOR: u64 = 8;
 /// The cache's bounds, by the pages of the runs that were merged and by sets.
-const MAX_CACHED_PAGES: usize = 4 * MAX_MERGED_PAGES;
+const MAX_CACHED_PAGES: u64 = 4 * MAX_MERGED_PAGES;
 const MAX_CACHED_SETS: usize = 64;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A set that is being merged or has been. Its header's `through_lsn` may be above the request's.
 pub(crate) type PendingPageSet = Shared<BoxFuture<'static, Result<Packet<LogPageSet>>>>;
 
+/// The pages and the discards of one interval, which a set takes whole.
+#[derive(Clone)]
+pub(super) enum PageSource {
+    Memory(Arc<Run>),
+    Stored(StoredPageSet),
+}
+
+impl PageSource {
+    /// Returns the interval and the size of the source.
+    fn get_header(&self) -> LogPageSet {
+        match self {
+            Self::Memory(run) => LogPageSet {
+                after_lsn: run.after_lsn.0,
+                through_lsn: run.through_lsn.0,
+                page_count: run.pages.page_count as u64,
+                discard_count: run.discards.len() as u64,
+            },
+            Self::Stored(set) => set.header,
+        }
+    }
+}
+
 struct CachedSet {
     after_lsn: Lsn,
     through_lsn: Lsn,
-    page_count: usize,
+    page_count: u64,
     last_use: Instant,
     packet: PendingPageSet,
 }
@@ -46,12 +70,12 @@ pub(super) struct PageSetCache {
 }
 
 impl PageSetCache {
-    /// Returns a set that covers the newest part of `runs` through `through_lsn`, which is in the
+    /// Returns a set that covers the newest part of `sources` through `through_lsn`, which is in the
     /// last of them.
-    pub fn get_page_set(&mut self, runs: &[Arc<Run>], through_lsn: Lsn) -> PendingPageSet {
-        let runs = limit_runs(runs);
-        let mut after_lsn = runs[0].after_lsn;
-        let end_lsn = runs[runs.len() - 1].through_lsn;
+    pub fn get_page_set(&mut self, sources: &[PageSource], through_lsn: Lsn) -> PendingPageSet {
+        let sources = limit_sources(sources);
+        let mut after_lsn = Lsn(sources[0].get_header().after_lsn);
+        let end_lsn = Lsn(sources[sources.len() - 1].get_header().through_lsn);
         while let Some(set) = self.find_set(after_lsn, through_lsn, end_lsn) {
             set.last_use = Instant::now();
             if set.through_lsn >= through_lsn {
@@ -59,11 +83,13 @@ impl PageSetCache {
             }
             after_lsn = set.through_lsn;
         }
-        let runs = runs[runs.partition_point(|run| run.through_lsn <= after_lsn)..].to_vec();
-        let page_count = runs.iter().map(|run| run.pages.page_count).sum();
-        let merge = move || Ok(merge_runs(&runs, after_lsn, end_lsn));
+        let first =
+            sources.partition_point(|source| source.get_header().through_lsn <= after_lsn.0);
+        let sources = sources[first..].to_vec();
+        let page_count = sources.iter().map(|source| source.get_header().page_count).sum();
+        let merge = move || merge_page_sources(&sources, after_lsn, end_lsn);
         let packet = porthold_net::run_blocking(merge).boxed().shared();
-        self.merged_page_count += page_count as u64;
+        self.merged_page_count += page_count;
         self.sets.push(CachedSet {
             after_lsn,
             through_lsn: end_lsn,
@@ -111,21 +137,42 @@ impl PageSetCache {
     }
 }
 
-/// Returns the newest of `runs` that fit in one set, and at least one.
-fn limit_runs(runs: &[Arc<Run>]) -> &[Arc<Run>] {
+/// Returns the newest of `sources` that fit in one set, and at least one.
+fn limit_sources(sources: &[PageSource]) -> &[PageSource] {
     let (mut page_count, mut discard_count) = (0, 0);
-    let last_excluded = runs.iter().rposition(|run| {
-        page_count += run.pages.page_count;
-        discard_count += run.discards.len();
+    let last_excluded = sources.iter().map(PageSource::get_header).rposition(|header| {
+        page_count += header.page_count;
+        discard_count += header.discard_count;
         page_count > MAX_MERGED_PAGES || discard_count > MAX_MERGED_DISCARDS
     });
-    &runs[last_excluded.map_or(0, |index| index + 1).min(runs.len() - 1)..]
+    &sources[last_excluded.map_or(0, |index| index + 1).min(sources.len() - 1)..]
 }
 
-fn merge_runs(runs: &[Arc<Run>], after_lsn: Lsn, through_lsn: Lsn) -> Packet<LogPageSet> {
-    let pages = merge_pages(runs.iter().map(|run| run.pages.list_pages()).collect());
-    let mut discards = Vec::from_iter(runs.iter().flat_map(|run| run.discards.list_ranges()));
+/// Returns the union of `sources`, as the set of `(after_lsn, through_lsn]`. It may block.
+pub(super) fn merge_page_sources(
+    sources: &[PageSource],
+    after_lsn: Lsn,
+    through_lsn: Lsn,
+) -> Result<Packet<LogPageSet>> {
+    let mut stored_pages = Vec::new();
+    let mut lists = Vec::new();
+    let mut discards = Vec::new();
+    for source in sources {
+        match source {
+            PageSource::Memory(run) => {
+                lists.push(Either::Left(run.pages.list_pages()));
+                discards.extend(run.discards.list_entries().map(|(range, _)| range));
+            }
+            PageSource::Stored(set) => {
+                let set = set.read_pages()?;
+                stored_pages.push(set.pages);
+                discards.extend(set.discards);
+            }
+        }
+    }
+    lists.extend(stored_pages.iter().map(|set| Either::Right(set.iter().map(|page| page.0))));
+    let pages = merge_pages(lists);
     discards.sort_unstable_by_key(|range| (range.first, range.count));
     discards.dedup();
-    encode_page_set(&CompactChangedPages { after_lsn, through_lsn, pages, discards })
+    Ok(encode_page_set(&CompactChangedPages { after_lsn, through_lsn, pages, discards }))
 }

@@ -99,6 +99,12 @@ impl PageTable {
         })
     }
 
+    /// Returns the number of changes to each page, in the order of [`Self::list_pages`].
+    pub fn list_change_counts(&self) -> impl Iterator<Item = usize> {
+        let mut bytes = &*self.counts;
+        std::iter::from_fn(move || Some(take_varint(&mut bytes)? as usize))
+    }
+
     pub fn may_contain(&self, PageId(page): PageId) -> bool {
         let (word, bits) = locate_in_filter(page, self.filter.len());
         self.filter[word] & bits == bits

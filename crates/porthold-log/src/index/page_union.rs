@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use porthold_core::{PageId, PageSet, PageSetBuilder};
+use porthold_server::yield_cpu_if_due;
 
 /// Pages are merged in a bitmap of this many, which stays in the first-level cache.
 const WINDOW_PAGES: u64 = 1 << 16;
@@ -34,6 +35,7 @@ pub(super) fn merge_pages(mut lists: Vec<impl Iterator<Item = u64>>) -> PageSet 
         }
         for (group, used) in used_words.iter_mut().enumerate() {
             for word in take_bits(used).map(|bit| group * 64 + bit) {
+                yield_cpu_if_due();
                 for bit in take_bits(&mut words[word]) {
                     builder.push_page(PageId(window * WINDOW_PAGES + (word * 64 + bit) as u64));
                 }

@@ -280,9 +280,9 @@ impl Run {
                 &changes[..changes.partition_point(|change| self.get_lsn(change) <= through_lsn)];
         }
         for change in changes.iter().rev().take_while(|change| self.get_lsn(change) > after_lsn) {
-            let source = self.locate_patch(change);
-            let is_fold = matches!(source, PatchSource::Memory(_));
-            steps.push(Step { lsn: self.get_lsn(change), span: change.span, source });
+            let step = self.create_step(change);
+            let is_fold = matches!(step.source, PatchSource::Memory(_));
+            steps.push(step);
             if is_fold {
                 break;
             }
@@ -290,6 +290,13 @@ impl Run {
         let Some(lsn) = discard_lsn else { return ControlFlow::Continue(()) };
         steps.push(Step::from_discard(lsn));
         ControlFlow::Break(())
+    }
+
+    /// Returns every change, by page and then by LSN.
+    pub fn list_changes(&self) -> impl Iterator<Item = (PageId, Step)> {
+        let pages = self.pages.list_pages().zip(self.pages.list_change_counts());
+        let pages = pages.flat_map(|(page, count)| std::iter::repeat_n(PageId(page), count));
+        pages.zip(self.changes.iter().map(|change| self.create_step(change)))
     }
 
     pub fn count_memory_bytes(&self) -> usize {
@@ -303,6 +310,10 @@ impl Run {
 
     fn get_lsn(&self, change: &Change) -> Lsn {
         Lsn(self.after_lsn.0 + u64::from(change.lsn_offset))
+    }
+
+    fn create_step(&self, change: &Change) -> Step {
+        Step { lsn: self.get_lsn(change), span: change.span, source: self.locate_patch(change) }
     }
 
     fn locate_patch(&self, change: &Change) -> PatchSource {

@@ -1,15 +1,18 @@
 //! The steps of a per-page read, and their fold.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use porthold_core::{Error, Lsn, PAGE_SIZE, Patch, PatchView, Result, compute_checksum};
 
+use super::stored::{FileRange, IndexFile};
 use crate::storage::{Position, Storage};
 
 /// The most patches that a fold which may not block applies.
 const MAX_INLINE_PATCHES: usize = 64;
 
 /// A range of a page that holds every byte that a patch writes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Span {
     start: u16,
     end: u16,
@@ -26,6 +29,14 @@ impl Span {
             start: span.start.min(offset as u16),
             end: span.end.max((offset + run.len()) as u16),
         })
+    }
+
+    pub fn to_bits(self) -> u32 {
+        u32::from(self.start) << 16 | u32::from(self.end)
+    }
+
+    pub fn from_bits(bits: u32) -> Self {
+        Self { start: (bits >> 16) as u16, end: bits as u16 }
     }
 
     /// The runs of a [`Patch`] are not adjacent, so one of them must cover the span.
@@ -47,6 +58,7 @@ pub(super) struct Step {
 #[derive(Debug)]
 pub(super) enum PatchSource {
     Memory(Bytes),
+    IndexFile(Arc<IndexFile>, FileRange),
     Log { start: Position, length: u16, checksum: u32 },
 }
 
@@ -65,6 +77,9 @@ impl Step {
     fn read_patch(&self, storage: &Storage, may_block: bool) -> Result<Bytes> {
         match self.source {
             PatchSource::Memory(ref bytes) => Ok(bytes.clone()),
+            PatchSource::IndexFile(ref file, range) => {
+                Ok(file.read_range(range, may_block)?.into())
+            }
             PatchSource::Log { start, length, checksum } => {
                 let lsn = self.lsn;
                 let bytes = storage.read_slice(lsn, start, length.into(), may_block)?;

@@ -7,7 +7,6 @@ use porthold_core::{Error, Result};
 use porthold_protocol::page_reads::{Progress, ReadReply, ReadRequest};
 use porthold_server::{ReadAttempt, ReadHandler, ReadServer};
 
-use crate::index::ChangePlan;
 use crate::shared::Shared;
 
 /// A read on the connection's task may index this much log first, which takes about 50 us.
@@ -53,21 +52,14 @@ impl Handler {
         Ok(())
     }
 
-    fn plan_changes(&self, request: &ReadRequest) -> Result<ChangePlan<'_>> {
-        self.0.index.plan_changes(request.page, request.low_lsn, request.high_lsn)
-    }
-
     /// Replies with nothing, or with the LSN of the last change and the fold of every change.
-    fn fold_changes(
-        &self,
-        request: &ReadRequest,
-        plan: ChangePlan<'_>,
-        may_block: bool,
-    ) -> Result<ReadReply> {
+    fn fold_changes(&self, request: &ReadRequest, may_block: bool) -> Result<ReadReply> {
+        let ReadRequest { page, low_lsn, high_lsn, .. } = *request;
+        let plan = self.0.index.plan_changes(page, low_lsn, high_lsn, may_block)?;
         let storage = self.0.get_storage()?;
-        let epoch_id = storage.table.read().get_lineage().find_epoch_id(request.high_lsn)?;
+        let epoch_id = storage.table.read().get_lineage().find_epoch_id(high_lsn)?;
         let bytes = self.0.check_integrity(plan.fold(storage, may_block))?;
-        Ok(ReadReply { low_lsn: request.low_lsn, high_lsn: request.high_lsn, epoch_id, bytes })
+        Ok(ReadReply { low_lsn, high_lsn, epoch_id, bytes })
     }
 }
 
@@ -92,7 +84,7 @@ impl Handler {
             shared.get_storage()?,
             request.high_lsn,
         ))?;
-        self.fold_changes(request, self.plan_changes(request)?, true)
+        self.fold_changes(request, true)
     }
 
     fn try_read(&self, request: &ReadRequest) -> Option<Result<ReadReply>> {
@@ -102,7 +94,6 @@ impl Handler {
             shared.index.try_extend(storage, MAX_INLINE_INDEX_BYTES);
         }
         // Every error is left to `read`.
-        let plan = self.plan_changes(request).ok()?;
-        self.fold_changes(request, plan, false).ok().map(Ok)
+        self.fold_changes(request, false).ok().map(Ok)
     }
 }

@@ -8,6 +8,7 @@ mod failover;
 mod history;
 mod id_backups;
 mod incarnations;
+mod index_files;
 mod lost_records;
 mod many_epochs;
 mod page_index;

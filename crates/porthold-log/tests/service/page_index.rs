@@ -10,7 +10,7 @@ use porthold_core::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{TestCluster, create_deadline, wait_until};
+use crate::cluster::{TestCluster, create_deadline};
 use crate::history::{History, create_patch};
 
 pub fn create_request(page: PageId, after_lsn: Lsn, through_lsn: Lsn) -> PageChangesRequest {
@@ -27,7 +27,7 @@ fn draw_page(random: &mut StdRng) -> PageId {
     PageId(random.random_range(0..limit))
 }
 
-async fn write_random_commits(
+pub async fn write_random_commits(
     history: &mut History,
     changes: &mut Vec<Change>,
     random: &mut StdRng,
@@ -92,7 +92,7 @@ pub async fn check_page_read(
     }
 }
 
-async fn check_page_reads(
+pub async fn check_page_reads(
     log: &dyn LogIndex,
     changes: &[Change],
     random: &mut StdRng,
@@ -112,7 +112,7 @@ async fn check_page_reads(
     stream::iter(requests).for_each_concurrent(32, check_request).await;
 }
 
-async fn check_page_sets(log: &dyn LogIndex, changes: &[Change]) {
+pub async fn check_page_sets(log: &dyn LogIndex, changes: &[Change]) {
     let end_lsn = changes.last().unwrap().0;
     let (mut through_lsn, mut all_pages) = (end_lsn, BTreeSet::new());
     while through_lsn > Lsn(0) {
@@ -161,23 +161,6 @@ async fn rolls_any_image_forward_exactly_while_runs_merge_and_after_a_restart() 
 }
 
 #[tokio::test]
-async fn refuses_the_intervals_that_the_memory_bound_has_dropped() {
-    let cluster = TestCluster::start_with(|cluster| cluster.options.max_index_bytes = 20_000).await;
-    let mut history = History::open(&cluster.connect("primary")).await;
-    for _ in 0..60 {
-        history.write_commits(50).await;
-    }
-    let (log, end_lsn) = (cluster.connect_to_node(0), history.get_end_lsn());
-    let recent =
-        log.read_page_changes(create_request(PageId(2999), history.commits[2990].lsn, end_lsn));
-    assert_eq!(recent.await.unwrap().records[0].lsn, end_lsn);
-    wait_until("the index is in bounds", || cluster.get_metric(0, "log_index_bytes") <= 20_000)
-        .await;
-    let old = log.read_page_changes(create_request(PageId(1), Lsn(0), end_lsn)).await;
-    assert!(matches!(old, Err(Error::TooOld { .. })), "{old:?}");
-}
-
-#[tokio::test]
 async fn reports_per_page_reads_as_unsupported_when_they_are_off() {
     let cluster =
         TestCluster::start_with(|cluster| cluster.config.settings.log_page_reads = false).await;
@@ -205,23 +188,4 @@ async fn index_keeps_no_copy_of_a_page_that_is_rewritten_whole() {
     crate::cluster::wait_until("the log is indexed", is_indexed).await;
     let index_bytes = cluster.get_metric(0, "log_index_bytes");
     assert!(index_bytes < 88 * CHANGE_COUNT, "index_bytes={index_bytes}");
-}
-
-/// A known issue: see `journal/bugs/page-service/index-memory-of-whole-pages.md`.
-#[tokio::test]
-#[should_panic(expected = "bytes_per_change=")]
-async fn index_of_hot_pages_fits_the_sizing_rule() {
-    const CHANGE_COUNT: u64 = 2560;
-    let cluster =
-        TestCluster::start_with(|cluster| cluster.options.index_run_bytes = 1 << 20).await;
-    let mut history = History::open(&cluster.connect("primary")).await;
-    for number in 0..CHANGE_COUNT {
-        let patch = create_patch(number as usize / 40 * 100, &[number as u8; 100]);
-        history.add_commit(&[], &[(PageId(number % 10), patch)]);
-    }
-    history.commit_batch().await;
-    let is_indexed = || cluster.get_metric(0, "log_indexed_lsn") == history.get_end_lsn().0;
-    crate::cluster::wait_until("the log is indexed", is_indexed).await;
-    let bytes_per_change = cluster.get_metric(0, "log_index_bytes") / CHANGE_COUNT;
-    assert!(bytes_per_change <= 30, "bytes_per_change={bytes_per_change}, expected about 24");
 }

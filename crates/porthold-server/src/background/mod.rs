@@ -5,6 +5,6 @@ mod removal;
 mod writer;
 mod yielding;
 
-pub use self::removal::remove_file_gradually;
+pub use self::removal::{remove_file_gradually, shrink_unlinked_file};
 pub use self::writer::BackgroundWriter;
 pub use self::yielding::{run_in_time_slices, yield_cpu_if_due};

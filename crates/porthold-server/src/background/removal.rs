@@ -28,13 +28,18 @@ pub fn remove_file_gradually(path: &Path, is_urgent: impl FnMut() -> bool) -> io
     let file = File::options().write(true).open(path);
     fs::remove_file(path)?;
     // After an error, closing the last descriptor frees the blocks.
-    if let Err(error) = file.and_then(|file| shrink_file(&file, is_urgent)) {
+    if let Err(error) = file.and_then(|file| shrink_unlinked_file(&file, is_urgent)) {
         tracing::debug!(%error, path = %path.display(), "cannot free a file gradually");
     }
     Ok(())
 }
 
-fn shrink_file(file: &File, mut is_urgent: impl FnMut() -> bool) -> io::Result<()> {
+/// Frees most blocks of `file` as [`remove_file_gradually`] does, if it has no name.
+///
+/// # Errors
+///
+/// If `file` is open elsewhere, or cannot be truncated.
+pub fn shrink_unlinked_file(file: &File, mut is_urgent: impl FnMut() -> bool) -> io::Result<()> {
     let metadata = file.metadata()?;
     let mut length = metadata.len();
     if metadata.nlink() > 0 || length <= FINAL_BYTES {
@@ -97,9 +102,9 @@ mod tests {
         let (_directory, path) = create_file();
         let file = File::options().write(true).open(&path).unwrap();
         fs::remove_file(&path).unwrap();
-        shrink_file(&file, || true).unwrap();
+        shrink_unlinked_file(&file, || true).unwrap();
         assert_eq!(file.metadata().unwrap().len(), FILE_BYTES);
-        shrink_file(&file, || false).unwrap();
+        shrink_unlinked_file(&file, || false).unwrap();
         assert!(file.metadata().unwrap().len() <= FINAL_BYTES);
     }
 
