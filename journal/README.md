@@ -82,8 +82,10 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [lost-log-records](design/lost-log-records.md): Detecting losses that leave every file valid.
 - [reverted-log-nodes](design/reverted-log-nodes.md): Reverted memory, and two old log disks.
 - [log-page-index](design/log-page-index.md): The index from a page to its records.
+- [log-index-on-disk](design/log-index-on-disk.md): The older part of that index moves to files, so lag has no limit.
 - [log-read-cache](design/log-read-cache.md): Making per-page log reads cheap.
 - [log-priorities](design/log-priorities.md): Appends go before reads on a log node.
+- [log-flow-control](design/log-flow-control.md): Commits slow down before a log node's link starves its subscribers.
 - [congested-log](design/congested-log.md): Subscribers keep off a congested log.
 - [shard-streams](design/shard-streams.md): A page node receives only its shard's records.
 - [read-scheduler](design/read-scheduler.md): How both services schedule reads.

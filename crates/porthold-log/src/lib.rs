@@ -5,6 +5,7 @@
 
 mod commit_ids;
 mod consensus;
+mod flow_control;
 mod identity;
 mod index;
 mod maintenance;

@@ -99,6 +99,7 @@ pub async fn start_node_with_options(
         subscribers: Default::default(),
         shard_subscribers: Default::default(),
         shard_cache: Default::default(),
+        flow_control: Default::default(),
         term: Default::default(),
         leader_id: Default::default(),
         bulk_threads: Arc::new(Semaphore::new(bulk_thread_count)),
@@ -229,6 +230,10 @@ impl Node for LogNode {
             ("log_subscribers", shared.subscribers.receiver_count() as u64),
             ("log_shard_subscribers", shared.shard_subscribers.receiver_count() as u64),
             ("log_shard_split_bytes_total", shared.shard_cache.split_bytes.load(Ordering::Relaxed)),
+            (
+                "log_max_bytes_per_second",
+                shared.flow_control.compute_max_rate().unwrap_or(0.0) as u64,
+            ),
             ("log_result_cache_bytes", result_cache_bytes),
             ("log_result_cache_misses_total", result_miss_count),
             ("log_observed_lsn", shared.observations.get_highest_lsn()),

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::LogOptions;
 use crate::commit_ids::ArchiveIndex;
 use crate::consensus::ConsensusHandle;
+use crate::flow_control::FlowControl;
 use crate::index::PageIndex;
 use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
@@ -52,6 +53,7 @@ pub(crate) struct Shared {
     /// The same for the subscriptions to one shard.
     pub shard_subscribers: watch::Sender<Lsn>,
     pub shard_cache: ShardCache,
+    pub flow_control: FlowControl,
     /// The Raft term in memory, which may be ahead of the manifest's.
     pub term: AtomicU64,
     /// The Raft id of the leader, or 0 if none is known.

@@ -17,7 +17,7 @@ use tonic::Streaming;
 use crate::wire::{LogFragment, LogGap, LogPageSet, LogStatusReply, decode_status};
 
 /// A client takes each fragment as a sign of life, so one must arrive soon even on a congested link.
-const MAX_REPLY_CHUNK_BYTES: usize = 64 << 10;
+const MAX_REPLY_CHUNK_BYTES: usize = 32 << 10;
 /// The first request of a call must fit one fragment. A Raft message usually does, and is then not copied.
 const MAX_REQUEST_CHUNK_BYTES: usize = 1 << 20;
 /// The leader reports a writer as inactive after 1 s without a whole fragment.

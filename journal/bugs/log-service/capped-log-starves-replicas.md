@@ -1,4 +1,4 @@
-# On capped log links, replicas go stale (open)
+# On capped log links, replicas go stale
 
 **Found by** [the overload matrix](../../design/overload-matrix.md#snapshot-age-on-a-capped-log), and reproduced by a developer with six replicas and 1 MB/s on each log node's link.
 Under 800 kB/s of commits, `MIN` got `TIMEOUT waiting_on=replay` in 6 of 6 runs, after 12 to 75 s. With 100 MB/s it never did in 120 s.
@@ -9,9 +9,8 @@ so their rate never stays below the leader's capacity.
 **No answer is wrong.** The protocol says that `MIN` fails once a node has not confirmed the log's end for `max_staleness`, which is 5 s.
 In three other runs of 40 s, the oldest snapshot that a read returned lacked 4.7 s of commits.
 
-**Not fixed.** To yield to every lagging subscriber would break the promise that slow replicas alone never slow commits. A log node would have to tell its own
-full link from a subscriber's. `experiments/prototypes/paced-commits.diff` is an earlier attempt, and no new one was made.
+**Fixed** by [flow control](../../design/log-flow-control.md). It stayed open for a release, because to yield to every lagging subscriber would break the promise that slow replicas alone never slow commits. A log node would have to tell its own
+full link from a subscriber's. `experiments/prototypes/paced-commits.diff` is an earlier attempt.
 
-**Test.** `tests/bugs/manual/capped_log_starves_replicas.py`. The time until it fails varies too much for CI, with tighter caps too:
-13 s at 500 kB/s, 5 s twice at 250 kB/s, and 29 s at 125 kB/s. CI runs `tests/bugs/open/capped_follower_starves_replicas.py`, whose subscribers reach only one follower,
+**Tests.** `capped_log_starves_replicas` and `capped_follower_starves_replicas`, whose subscribers reach only one follower,
 so that they never delay the leader's appends.

@@ -5,13 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_stream::try_stream;
+use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use porthold_config::Role;
 use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch, count_skipped_lsns};
 use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
-use porthold_protocol::wire::{LogInterval, LogMethod};
+use porthold_protocol::wire::{LogInterval, LogMethod, LogRequest};
 use porthold_routing::{EndpointSet, ProgressStream, Sources, follow_sources};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::call::{create_request, describe_lost_stream};
@@ -21,6 +23,8 @@ use super::nodes::{Nodes, count_bytes, create_failover};
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// A subscriber gives the followers this long before it competes with replication, for as long.
 const CONGESTED_LEADER_DELAY: Duration = Duration::from_secs(1);
+/// The least time between two reports of a subscription's position to its node.
+const REPORT_INTERVAL: Duration = Duration::from_millis(80);
 /// The most batches that the injected stream delay holds.
 const MAX_DELAYED_BATCHES: usize = 256;
 
@@ -70,6 +74,37 @@ fn stream_intervals(
     delayed.try_flatten_stream().map_err(move |error| nodes.interpret_error(error))
 }
 
+/// Tells a node how far its stream has arrived, and whether the subscriber is waiting for it. The log
+/// slows commits if a node's link cannot feed its subscribers.
+struct ProgressReporter {
+    requests: mpsc::Sender<Packet<LogRequest>>,
+    reported_at: Instant,
+    /// Since `reported_at`.
+    wait_time: Duration,
+}
+
+impl ProgressReporter {
+    fn new(requests: mpsc::Sender<Packet<LogRequest>>) -> Self {
+        Self { requests, reported_at: Instant::now(), wait_time: Duration::ZERO }
+    }
+
+    /// Records a fragment that reaches `received_lsn`, and that was awaited from `read_at`.
+    fn record_fragment(&mut self, Lsn(received_lsn): Lsn, read_at: Instant) {
+        let now = Instant::now();
+        self.wait_time += now - read_at;
+        let interval = now - self.reported_at;
+        if interval >= REPORT_INTERVAL {
+            let is_waiting = self.wait_time > interval / 2;
+            let report =
+                LogRequest { after_lsn: received_lsn, is_waiting, ..LogRequest::default() };
+            // A later report replaces one that finds the queue full.
+            self.requests.try_send((report, Bytes::new())).ok();
+            self.reported_at = now;
+            self.wait_time = Duration::ZERO;
+        }
+    }
+}
+
 struct LogNodes {
     nodes: Arc<Nodes>,
     shard: Option<Shard>,
@@ -100,12 +135,16 @@ impl Sources for LogNodes {
         nodes.observe_leader(first.leader_id);
         nodes.counters.subscription_connects_total.fetch_add(1, Ordering::Relaxed);
         let kept_until = Instant::now() + CONGESTED_LEADER_DELAY;
+        let mut reporter = ProgressReporter::new(call.requests);
         let stream = try_stream! {
             nodes.observe_lineage(first.lineage).await?;
             loop {
+                let read_at = Instant::now();
                 let fragment = call.replies.read_fragment().await.map_err(describe_lost_stream)?;
                 let Some((mut interval, bytes)) = fragment else {
-                    yield (Lsn(position.0 + call.replies.count_partial_bytes() as u64), None);
+                    let received_lsn = Lsn(position.0 + call.replies.count_partial_bytes() as u64);
+                    reporter.record_fragment(received_lsn, read_at);
+                    yield (received_lsn, None);
                     continue;
                 };
                 let LogInterval { after_lsn, through_lsn, leader_id, .. } = interval;
@@ -119,6 +158,7 @@ impl Sources for LogNodes {
                 busy_lsn.store(end_lsn.0, Ordering::Relaxed);
                 nodes.observe_lineage(interval.lineage.take()).await?;
                 nodes.observation.observe_lsn(end_lsn);
+                reporter.record_fragment(position.max(end_lsn), read_at);
                 let is_new = end_lsn > position;
                 if is_new {
                     // The lineage must describe these records and the position that they continue.

@@ -81,7 +81,7 @@ pub(super) async fn encode_message(
         _ => shared.observations.replicated_lsn.load(Ordering::SeqCst),
     }
     .max(shared.committed_lsn.borrow().0);
-    let header = RaftMessage {
+    let mut header = RaftMessage {
         kind: message.msg_type as i32,
         to: message.to,
         from,
@@ -101,7 +101,9 @@ pub(super) async fn encode_message(
         committed_lsn,
         restore: shared.get_restore(),
         incarnation: shared.cluster.incarnation.0,
+        ..RaftMessage::default()
     };
+    shared.flow_control.annotate_message(&mut header);
     Ok((header, payload))
 }
 

@@ -137,7 +137,15 @@ impl LogService {
                     let shard = request.shard.zip(request.shard_count);
                     let shard = shard.map(|(index, count)| Shard { index, count });
                     let content = shard.map_or(Content::Records, Content::Shard);
-                    return serve_subscription(shared, observation, content, after, replies).await;
+                    return serve_subscription(
+                        shared,
+                        observation,
+                        content,
+                        after,
+                        requests,
+                        replies,
+                    )
+                    .await;
                 }
                 LogMethod::FindCommitIds => {
                     return serve_searches(shared, (request, payload), requests, replies).await;

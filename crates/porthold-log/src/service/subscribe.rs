@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch};
 use porthold_net::Timer;
-use porthold_protocol::wire::LogInterval;
+use porthold_protocol::log_codec::PacketReader;
+use porthold_protocol::wire::{LogInterval, LogRequest};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
@@ -18,7 +19,10 @@ use crate::observations::ClientObservation;
 use crate::shared::Shared;
 use crate::storage::{MIN_SHARED_BYTES, ReadPlan};
 
-const MAX_BATCH_BYTES: u64 = 512 << 10;
+/// A subscriber applies only whole batches, and receives a partial one again if it changes its node.
+const MAX_BATCH_BYTES: u64 = 64 << 10;
+/// The parts in which a large entry is encoded for a shard.
+const PART_BYTES: usize = 512 << 10;
 /// The first heartbeat after records comes early, so that a busy subscriber can tell an idle log
 /// from a lost node within milliseconds.
 const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
@@ -120,6 +124,40 @@ pub(super) async fn serve_subscription(
     shared: Arc<Shared>,
     observation: ClientObservation,
     content: Content,
+    position: Lsn,
+    reports: PacketReader<LogRequest>,
+    replies: Replies,
+) -> Result<()> {
+    tokio::select! {
+        biased;
+        outcome = send_batches(shared.clone(), observation, content, position, replies) => outcome,
+        outcome = receive_reports(&shared, content, position, reports) => outcome,
+    }
+}
+
+/// Passes the subscriber's reports to flow control. A subscriber may end them, and still read.
+async fn receive_reports(
+    shared: &Shared,
+    content: Content,
+    start_lsn: Lsn,
+    mut reports: PacketReader<LogRequest>,
+) -> Result<()> {
+    let log_share = match content {
+        Content::Records => 1.0,
+        Content::Shard(_) => 1.0 / f64::from(shared.cluster.shard_count),
+    };
+    let subscriber = shared.flow_control.subscribers.add_subscriber(start_lsn, log_share);
+    while let Ok(Some((report, _))) = reports.read_fragment().await {
+        let committed_lsn = *shared.committed_lsn.borrow();
+        subscriber.record_report(Lsn(report.after_lsn), report.is_waiting, committed_lsn);
+    }
+    std::future::pending().await
+}
+
+async fn send_batches(
+    shared: Arc<Shared>,
+    observation: ClientObservation,
+    content: Content,
     mut position: Lsn,
     replies: Replies,
 ) -> Result<()> {
@@ -209,7 +247,6 @@ async fn read_batch(
 /// Encodes the part of a large entry for `shard` while it is sent. Splitting it in advance would
 /// double its memory.
 async fn stream_shard(shared: &Arc<Shared>, plan: ReadPlan, shard: Shard) -> Result<Payload> {
-    const PART_BYTES: usize = MAX_BATCH_BYTES as usize;
     let measure_payload = shared.run_bulk(move |_, _| {
         let (batch, mut length) = (plan.read_batch()?, 0);
         ShardBatch::encode_in_chunks(&batch, shard, PART_BYTES, |chunk| {

@@ -122,6 +122,7 @@ async fn receive_appends(
         }
         let batch = LogBatch { start_lsn: Lsn(header.after_lsn), bytes };
         end_lsn = end_lsn.max(batch.end_lsn().0);
+        shared.flow_control.wait_for_capacity(batch.bytes.len()).await;
         congestion.record_append(end_lsn);
         let retention_record = if batch.bytes.len() <= MAX_INLINE_BYTES {
             validate_batch(&batch)?

@@ -364,6 +364,7 @@ impl Driver<'_> {
             return Ok(());
         };
         let (header, _) = packet;
+        self.shared.flow_control.record_message(&header);
         self.shared.observations.replicated_lsn.fetch_max(header.committed_lsn, Ordering::SeqCst);
         let now = Instant::now();
         if let Some(peer) = self.peers.get_mut(&header.from) {
