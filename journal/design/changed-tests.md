@@ -269,3 +269,28 @@ The reviewer wrote none of them. `7bfb882` and `3df4e64` only add to older tests
 | `sheds_the_backlog_of_one_connection_only_if_it_is_tagged` has a timeout of 1 s, not 250 ms, and twice the untagged reads | As strict for its subject. It fails if an untagged backlog is treated as a tagged one, and if a tagged one is not shed. The tagged half is stricter. The untagged half now allows a computed delay of 100 ms, not 25 |
 | `closes_plaintext_and_silent_clients_of_a_tls_port` uses two servers | As strict, by reading: every assertion remains, and one is new |
 | `killed_import_hides_commit` accepts an import that exits without a fence | As strict. That exit is the fix, the balance must still be 5, and a build without the fix fails |
+
+## Review of the test edits in `d27f2bca`
+
+The reviewer wrote none of them. That commit removes `allow_attach`, and narrows the promise of `autocommit_returning=1` to the timing of a local file.
+
+| Edit | Verdict |
+|---|---|
+| `refused_transaction_commits_nothing_*` requires that `COMMIT` succeeds after a refused `RELEASE` | **Weaker, and a silent loss.** The connection reported an open transaction, whose retry succeeded with no rows. [The system is fixed](../bugs/sqlite/retried-release-commits-nothing.md), and `COMMIT` must now fail after all eight scripts |
+| The three tests of `query_only` behind a `RETURNING` remain, and `no_write_joins_an_unfinished_incremental_vacuum` sets only the main database's | **Weaker.** The library no longer set the flag behind a `RETURNING`, so they passed while it lost `temp.query_only` behind a vacuum. `incremental_vacuum_keeps_the_value_of_query_only` has that case |
+| `returning_commits_as_on_local_file.py` replaces four scripts | As strict for the narrower promise, with each trigger. **Weaker for the default:** any error counted as a refusal. It requires `SQLITE_PERM` again |
+| `every_pair_of_statements_commits_as_on_a_local_file` replaces seven tests of refusals behind a `RETURNING` | As strict for the narrower promise. It compares each result code and what another connection sees, with blobs, nested writes, index flushes and new trace callbacks |
+| `failed_commit_fails_the_next_statement` replaces `failed_commit_after_returning_rows_fails_the_next_statement` | Stricter: the same four statements, and five more cases |
+| `inherits_no_unsafe_mode_from_an_attached_file` replaces six tests of inherited modes; `file_methods_refuse_a_lock_that_was_kept_with_no_event` loses its three attached cases | As strict. Only an attached database could inherit a mode. The refusal of `ATTACH` and a snapshot under exclusive locking have their tests |
+| Six tests and two scripts of refused transactions make Porthold the main database, and two drop the other orders | As strict. The triggers and assertions remain, and the other orders cannot be opened |
+| `new_trace_callback_keeps_attached_snapshot` and `normal_locking_after_refusal_is_old` use a main database | Stricter. They accepted an error, and now require the new value |
+| `runs_on_the_connection_of_an_attached_database` is deleted; the test of trace forwarding and the shell's test attach a snapshot | Obsolete, and as strict |
+
+The reviewer's own fixes changed six tests, which nobody else has checked yet. A vacuum outside a transaction [can no longer be unfinished](sqlite-commit-timing.md).
+
+| Edit | Why |
+|---|---|
+| `matches_a_plain_file` drops rows with no column outside a transaction | The vacuum returns none. Page counts and contents are still compared |
+| `no_write_joins_an_unfinished_incremental_vacuum` is deleted | `statement_end.rs` requires that the vacuum, and an untraced write behind it, are durable at once |
+| `refuses_a_write_whose_commit_waits_for_an_unfinished_pragma` and `check_interrupts_open_cursors` vacuum an attached database | Its cursor still defers a commit. The assertions remain |
+| `write_cannot_continue_after_its_transaction_was_rolled_back` vacuums in a transaction, and `rolled_back_write_changes_cache` has `autocommit_returning=1` | Only there can those writes be unfinished. The assertions remain, and the first adds `mmap_size=0` |

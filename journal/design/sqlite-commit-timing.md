@@ -18,15 +18,27 @@ The statement's start event now reports the failure too, since a statement under
 A commit that SQLite rejects by itself, as for a deferred foreign key, is not reported twice. The VFS cannot tell whether the application saw that error,
 and Django gets it from `fetchone` in ordinary use.
 
-**The default keeps one `query_only` block.** `PRAGMA incremental_vacuum` returns rows while it holds the write lock, so a later write takes no lock.
+**By default, no call returns with an autocommit write uncommitted.** A write behind such a one takes no lock, and has no start event if it is a blob's or untraced,
+so nothing can refuse it. Three things left the write lock held, and each now ends before the application has control.
 
-| Option | Result |
+| Cause | Now |
 |---|---|
-| Refuse the pragma outside a transaction | Simplest, but it breaks ordinary programs to protect rare ones |
-| Only the check at the start event | A blob, or a write after a new trace callback, would succeed uncommitted, which 0.4.0 refused |
-| **Set `query_only` from the pragma's lock to its release** | Chosen: `write_block.rs`. It needs no row events and no knowledge of indexes |
+| `PRAGMA incremental_vacuum` returns a row for each page | The library runs it to its end as SQLite compiles it, as SQLite does with many pragmas. The statement itself then does nothing |
+| `SQLITE_BUSY` from an attached file, up to SQLite 3.50 at least | The end event resets the write |
+| An SQL function of the write leaves a writable blob or a write's cursor open. The write returned `SQLITE_DONE` with no commit | The end event rolls back and fails the write |
 
-By the source, `PRAGMA temp.query_only` behind an unfinished vacuum reads the block's value, and a 1 that it sets is cleared with the block.
+SQLite omits the end event unless the statement's start time is set, so taking the write lock sets it. The field is found by a probe, like the others.
+Only `SQLITE_NOMEM` can replace `SQLITE_DONE`, and only in an explicit transaction, which explains the odd error of the third case.
+That deleted the check of deferred commits at the start event, and every write to the `query_only` flag.
+
+| Other options for the vacuum | Result |
+|---|---|
+| Refuse it outside a transaction | Simplest, but it breaks ordinary programs to protect rare ones |
+| Only the check at the start event | A blob, or a write after a new trace callback, would succeed uncommitted, which 0.4.0 refused |
+| Set `query_only` from its lock to its release | Built in `d27f2bca`. `PRAGMA temp.query_only` read the library's value, and a 1 that it set was cleared afterwards |
+| Answer `SQLITE_FCNTL_PRAGMA` with `SQLITE_OK` | By the sources, the statement has a column with no name, at which Python raises `MemoryError`. So the library empties the pragma's name instead. If a SQLite ignores that, the lock refuses the vacuum |
+
+A mistake on the way: after that `SQLITE_NOMEM`, `sqlite3_errcode` still has `SQLITE_DONE`. A nested vacuum passed it to the parser, which then ran a statement that it had not finished.
 
 **Tests.** `every_pair_of_statements_commits_as_on_a_local_file` opens one of 8 unfinished writes and then one of 18 statements, with and without a new trace callback,
 and closes them in both orders, with and without reading their rows. After each call it compares the result codes and another connection's view with a local file's.

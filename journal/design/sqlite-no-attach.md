@@ -24,4 +24,4 @@ the target of `VACUUM INTO` closes before the application can run a pragma.
 
 **Tests.** The three scripts and the Rust tests of refused transactions keep their triggers, with the roles of the two databases swapped.
 One difference showed: after a refused `RELEASE`, SQLite has rolled back but leaves an empty transaction open, whose `COMMIT` succeeds.
-By its source it does so after any failed commit of a `RELEASE`. The tests of inherited modes became `inherits_no_unsafe_mode_from_an_attached_file`.
+By its source it does so after any failed commit of a `RELEASE`. That was [a loss](../bugs/sqlite/retried-release-commits-nothing.md). The tests of inherited modes became `inherits_no_unsafe_mode_from_an_attached_file`.

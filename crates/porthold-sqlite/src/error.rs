@@ -47,7 +47,7 @@ pub(crate) enum VfsError {
     #[error("this statement was rolled back with the transaction of an earlier script that failed")]
     PendingRollback,
     #[error(
-        "this statement did not run, because a read error that SQLite may have ignored rolled back the transaction: {0}"
+        "this statement did not run, because an earlier error rolled back the transaction: {0}"
     )]
     UnreportedRollback(String),
     #[error(

@@ -4,7 +4,7 @@
 - **Symptom:** A transaction sets a trace callback, and then rolls back under a temporary R-tree. The next `PRAGMA user_version` is old.
 - **Cause:** The application's callback replaces the library's until the next lock, page read or SQL function, and this sequence has none.
 - **Fix:** The lock no longer leaks, so no callback is needed. SQLite kept it because the R-tree's blob was open at the rollback.
-  `rtree.rs` wraps the connection's R-tree modules, and closes the blob after each `xUpdate` and `xClose`.
+  `module_blobs.rs` wraps the connection's R-tree modules, and closes the blob after each `xUpdate` and `xClose`.
 - **Cost:** An R-tree insert from Python took 12.2 to 15.0 us of processor time before, and 13.9 to 14.2 us after, in three alternating runs on a loaded machine.
 - **Fixed later:** [an attached database](new-trace-callback-keeps-attached-snapshot.md), and [SQLite 3.56 and later](../../design/sqlite-behavior-probes.md), which were not wrapped.
 - **Rejected**, and not built:

@@ -8,7 +8,7 @@
 - **Fix:** A rollback records the writes that are running and have changes left to make. While one of them runs outside a write transaction, each read and fetch fails.
   SQLite's own page cache is dropped at the next lock.
 - **Cost:** Other reads of that connection fail too, until the write's cursor is closed.
-- **Limit, by the source:** With `mmap_size=0`, a write whose pages SQLite has cached calls no file method. It then behaves as on a local file, and does not reach the shared cache.
+- **Fixed later:** With `mmap_size=0`, a write whose pages SQLite had cached called no file method, and succeeded with no commit. The rollback now drops those pages.
 - **Rejected:** an interrupt at the rollback. It would end the connection's other cursors whenever a busy write is reset.
 - **Wrong guess:** that a busy statement can resume in every version. SQLite 3.55 ends it, so only the script has that case.
 - **Test:** `write_cannot_continue_after_its_transaction_was_rolled_back`, and `tests/bugs/fixed/rolled_back_write_changes_cache.py`.

@@ -1,4 +1,4 @@
-"""porthold_last_error() must return the reason for a refusal behind incremental_vacuum.
+"""porthold_last_error() must return the reason for a refusal behind an attached file's incremental_vacuum.
 
 With --control, the pragma's cursor is closed before that call.
 """
@@ -12,10 +12,11 @@ def main():
     with start_services() as nodes:
         connection = connect_database(nodes.file)
         connection.executescript("""
-            PRAGMA auto_vacuum=INCREMENTAL;
-            CREATE TABLE filler AS SELECT zeroblob(1000000);
+            ATTACH '' AS local;
+            PRAGMA local.auto_vacuum=INCREMENTAL;
+            CREATE TABLE local.filler AS SELECT zeroblob(1000000);
             DROP TABLE filler""")
-        cursor = connection.execute("PRAGMA incremental_vacuum")
+        cursor = connection.execute("PRAGMA local.incremental_vacuum")
         code = None
         try:
             connection.execute("CREATE TABLE payments (amount)")

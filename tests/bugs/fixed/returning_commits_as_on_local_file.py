@@ -3,7 +3,6 @@
 That is the promise of autocommit_returning=1. Without it, the RETURNING or the blob must be refused.
 """
 
-import contextlib
 import sqlite3
 
 from sqlite_support import connect_database, run_main, start_services
@@ -76,8 +75,11 @@ def main():
         writer = connect_database(nodes.file, "role=primary&autocommit_returning=1")
         actual = record_history(writer, default_connection)
         for sequence in list_sequences(default_connection):
-            with contextlib.suppress(sqlite3.OperationalError):
+            try:
                 result = next(sequence)
+            except sqlite3.OperationalError as error:
+                assert error.sqlite_errorname == "SQLITE_PERM", f"{error=}"
+            else:
                 raise AssertionError(f"{sequence.__name__} was not refused, and has {result=}")
         assert default_connection.execute(STATE_QUERY).fetchall() == actual[-1][1]
     print(f"expected: {expected}\nactual: {actual}")

@@ -1,7 +1,7 @@
 """A write that is stepped again after a rollback must not change the pages that other connections read.
 
 One is between two rows, and one got SQLITE_BUSY from an attached file, after which SQLite 3.40 resumes it.
-With --control, there is no rollback.
+Both need autocommit_returning=1 to stay unfinished. With --control, there is no rollback.
 """
 
 import _sqlite3
@@ -29,7 +29,7 @@ def main():
         local.execute("CREATE TABLE requests AS SELECT 30 AS amount")
         host = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
         handle = ctypes.c_void_p()
-        uri = f"file:bank?vfs=porthold&cluster={nodes.file}&role=primary".encode()
+        uri = f"file:bank?vfs=porthold&cluster={nodes.file}&role=primary&autocommit_returning=1".encode()
         assert host.sqlite3_open_v2(uri, ctypes.byref(handle), OPEN_READWRITE_URI, None) == 0
         setup = f"ATTACH '{nodes.directory}/local.db' AS local; SELECT * FROM payments".encode()
         assert host.sqlite3_exec(handle, setup, None, None, None) == 0

@@ -62,10 +62,14 @@ impl RawConnection {
     /// fails the next statement and rolls back.
     pub fn flush_page_cache(self) {
         // SAFETY: see `new`.
-        unsafe {
-            (get_api().db_cacheflush)(self.0);
-            (get_api().db_release_memory)(self.0);
-        }
+        unsafe { (get_api().db_cacheflush)(self.0) };
+        self.drop_cached_pages();
+    }
+
+    /// Makes SQLite drop the cached pages that are neither changed nor in use.
+    pub fn drop_cached_pages(self) {
+        // SAFETY: see `new`.
+        unsafe { (get_api().db_release_memory)(self.0) };
     }
 
     pub fn is_autocommit(self) -> bool {

@@ -1,6 +1,6 @@
 //! The `sqlite3_io_methods` of a database file.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
 use porthold_core::Error;
 use rusqlite::ffi::*;
@@ -8,6 +8,7 @@ use rusqlite::ffi::*;
 use super::api::{allocate_message, borrow_text, get_table};
 use super::connection::RawConnection;
 use super::fork::{check_process, is_forked};
+use super::incremental_vacuum::run_incremental_vacuum;
 use super::open_file::OpenFile;
 use super::refusals::find_pragma_refusal;
 use super::report::{format_message, get_last_error, report_error};
@@ -296,18 +297,7 @@ unsafe extern "C" fn control_file(
                 }
                 SQLITE_OK
             }
-            SQLITE_FCNTL_PRAGMA => {
-                let [message, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
-                let Some(name) = borrow_text(*name) else { return SQLITE_NOTFOUND };
-                let value = borrow_text(*value);
-                if let Ok(state) = get_state(file) {
-                    state.record_pragma(name, value.is_some());
-                }
-                let refusal = value.and_then(|value| find_pragma_refusal(name, value));
-                let Some(reason) = refusal else { return SQLITE_NOTFOUND };
-                *message = allocate_message(get_table(), &format_message(reason));
-                SQLITE_ERROR
-            }
+            SQLITE_FCNTL_PRAGMA => handle_pragma(file, &mut *argument.cast()),
             SQLITE_FCNTL_MMAP_SIZE if let Ok(file) = get_state(file) => {
                 let requested_size = argument.cast::<i64>().replace(file.mmap_size);
                 if requested_size >= 0 {
@@ -320,6 +310,41 @@ unsafe extern "C" fn control_file(
                 SQLITE_OK
             }
             _ => SQLITE_NOTFOUND,
+        }
+    }
+}
+
+/// # Safety
+///
+/// The arguments are those of `SQLITE_FCNTL_PRAGMA`.
+unsafe fn handle_pragma(
+    file: *mut sqlite3_file,
+    [message, name_buffer, value]: &mut [*mut c_char; 3],
+) -> c_int {
+    // SAFETY: guaranteed by the caller. SQLite allocates the name of a statement's pragma for this call.
+    unsafe {
+        let Some(name) = borrow_text(*name_buffer) else { return SQLITE_NOTFOUND };
+        let value = borrow_text(*value);
+        if let Ok(state) = get_state(file) {
+            state.record_pragma(name, value.is_some());
+        }
+        if let Some(reason) = value.and_then(|value| find_pragma_refusal(name, value)) {
+            *message = allocate_message(get_table(), &format_message(reason));
+            return SQLITE_ERROR;
+        }
+        match run_incremental_vacuum(file, name, value) {
+            Ok(false) => SQLITE_NOTFOUND,
+            Ok(true) => {
+                // An unknown pragma does nothing. With `SQLITE_OK`, the statement would have a
+                // column with no name, at which Python raises `MemoryError`.
+                name_buffer.write(0);
+                SQLITE_NOTFOUND
+            }
+            Err(error) => {
+                let text = CString::new(error.to_string()).unwrap_or_default();
+                *message = allocate_message(get_table(), &text);
+                error.sqlite_extended_error_code().unwrap_or(SQLITE_ERROR)
+            }
         }
     }
 }

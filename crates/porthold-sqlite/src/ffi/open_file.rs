@@ -13,13 +13,15 @@ use rusqlite::ffi::{
 
 use super::connection::RawConnection;
 use super::failed_statements::FailedStatements;
+use super::module_blobs::{check_modules, wrap_modules};
 use super::private_state::Layout;
-use super::refusals::{DEFERRED_COMMIT_REASON, NO_TRACE_REASON, is_exclusive_locking_compiled_in};
-use super::rtree::{check_rtree_modules, wrap_rtree_modules};
+use super::refusals::{
+    DEFERRED_COMMIT_REASON, NO_TRACE_REASON, PREPARED_VACUUM_REASON,
+    is_exclusive_locking_compiled_in,
+};
 use super::script::{SharedQueue, VerifiedScripts};
 use super::trace::{TraceRegistration, Tracer};
 use super::vfs::{set_contended_lock, take_retry_ticket};
-use super::write_block::WriteBlock;
 use crate::Database;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
@@ -51,10 +53,8 @@ pub(super) struct OpenFile {
     must_invalidate_page_cache: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
-    /// Whether the autocommit write that has the lock can return before its commit: as an
-    /// `incremental_vacuum` does, or with `SQLITE_BUSY` from an attached database.
-    pub may_suspend_write: bool,
-    pub write_block: Option<WriteBlock>,
+    /// Whether the library is running that pragma to its end for the application.
+    pub is_running_incremental_vacuum: bool,
     /// Whether the current write transaction can return results before its commit.
     returns_rows_early: bool,
     /// The failure of such a commit. It is the result of `sqlite3_reset`, which drivers ignore, so
@@ -125,8 +125,7 @@ impl OpenFile {
             mmap_size: 0,
             must_invalidate_page_cache: false,
             is_commit_allowed: None,
-            write_block: None,
-            may_suspend_write: false,
+            is_running_incremental_vacuum: false,
             returns_rows_early: false,
             unreported_failure: None,
             has_failed_write: false,
@@ -165,14 +164,14 @@ impl OpenFile {
             layout.trace.as_ref().ok_or_else(|| VfsError::Refused(NO_TRACE_REASON.into()))?;
         // A database at a fixed LSN cannot become stale.
         if !matches!(options.position, Position::At(_)) {
-            check_rtree_modules(trace_layout)?;
+            check_modules(trace_layout)?;
             if is_attached {
                 connection.check_attach()?;
             }
             self.may_inherit_locking_mode = is_attached || is_exclusive_locking_compiled_in();
         }
         if self.trace_registration.is_none() {
-            wrap_rtree_modules(connection, trace_layout);
+            wrap_modules(connection, trace_layout);
             // SAFETY: this state is dropped as the file closes, and no other file's method is running.
             self.trace_registration =
                 Some(unsafe { TraceRegistration::new(connection, self.object, trace_layout) });
@@ -264,8 +263,6 @@ impl OpenFile {
             self.verified_scripts.record_pragma(name);
         }
         match &name.to_bytes().to_ascii_lowercase()[..] {
-            // SQLite reads and sets it as it compiles it, so it needs the application's value.
-            b"query_only" => self.suspend_write_block(),
             b"page_count" => {
                 self.may_serialize = true;
                 self.image_page_size = self.get_page_size();
@@ -279,13 +276,6 @@ impl OpenFile {
         let connection = self.get_connection();
         let schema = connection.find_schema(self.object)?;
         self.run_untraced(|| connection.get_page_size(schema))
-    }
-
-    #[inline]
-    pub fn suspend_write_block(&mut self) {
-        if let Some(block) = &mut self.write_block {
-            block.suspend();
-        }
     }
 
     /// Notes whether the failure of the open write transaction may go to a reset alone.
@@ -326,6 +316,18 @@ impl OpenFile {
     pub fn record_failed_commit(&mut self) {
         self.has_failed_commit = true;
         self.get_tracer().into_iter().for_each(Tracer::install_callback);
+        self.request_end_events();
+    }
+
+    fn request_end_events(&self) {
+        if let Some(tracer) = self.get_tracer() {
+            tracer.request_end_events();
+        }
+    }
+
+    /// Makes the next statement fail with `reason`, and roll back.
+    pub fn defer_rollback(&mut self, reason: &str) {
+        self.unreported_rollback = Some(reason.into());
     }
 
     /// Returns whether SQLite's pager is in its error state. Until the last cursor closes, it serves the
@@ -347,7 +349,8 @@ impl OpenFile {
         if ![SQLITE_IOERR_READ, SQLITE_IOERR_LOCK].contains(&code) || !self.may_hide_rollback() {
             return code;
         }
-        self.unreported_rollback.get_or_insert_with(|| reason.to_string());
+        self.unreported_rollback
+            .get_or_insert_with(|| format!("SQLite may have ignored a read error: {reason}"));
         // Any other compilation reports a virtual table's error, which keeps its code.
         let is_ignored = self.get_connection().is_loading_statistics() || self.has_listed_tables;
         if is_ignored { SQLITE_ABORT } else { code }
@@ -475,6 +478,9 @@ impl OpenFile {
             if let Some(reason) = connection.find_early_result_refusal() {
                 return Err(VfsError::Refused(reason.into()));
             }
+            if !self.is_running_incremental_vacuum && connection.is_autocommit_vacuum_running() {
+                return Err(VfsError::Refused(PREPARED_VACUUM_REASON.into()));
+            }
         }
         self.is_commit_allowed = None;
         let lock = &self.session.store.write_lock;
@@ -486,15 +492,8 @@ impl OpenFile {
         })?;
         self.may_have_leaked_lock = false;
         self.record_early_results();
-        self.may_suspend_write = false;
-        if must_commit_first && connection.is_autocommit() {
-            if connection.is_incremental_vacuum_running()
-                && let Some(tracer) = self.get_tracer()
-            {
-                self.write_block = Some(WriteBlock::new(connection, tracer.get_query_only_flag()));
-            }
-            self.may_suspend_write =
-                self.write_block.is_some() || connection.list_schemas().count() > 2;
+        if must_commit_first {
+            self.request_end_events();
         }
         Ok(())
     }
@@ -502,8 +501,6 @@ impl OpenFile {
     /// Ends the write transaction, and the read transaction unless `keeps_snapshot`.
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
-        self.suspend_write_block();
-        self.write_block = None;
         self.returns_rows_early = false;
         self.is_rollback_pending = false;
         self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
@@ -517,7 +514,13 @@ impl OpenFile {
             self.rolled_back_writes.clear();
         } else if self.session.has_write_lock() {
             // A commit has released the write lock by now.
-            self.rolled_back_writes = self.get_connection().list_incomplete_writes().collect();
+            let connection = self.get_connection();
+            self.request_end_events();
+            self.rolled_back_writes = connection.list_incomplete_writes().collect();
+            // With no `xFetch`, such a write would call no method for a page that SQLite has cached.
+            if !self.rolled_back_writes.is_empty() {
+                connection.drop_cached_pages();
+            }
         }
         self.may_have_leaked_lock = keeps_snapshot
             && self.session.has_write_lock()

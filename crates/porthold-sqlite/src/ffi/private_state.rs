@@ -1,8 +1,8 @@
 //! Reads the settings of a connection that SQLite's interface can replace but not return.
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
-//! scratch connection and finding the change, whatever SQLite's version is. Only the result code of
-//! a halted statement, each [`Flag`] and the methods of the R-tree modules are ever written.
+//! scratch connection and finding the change, whatever SQLite's version is. Only a statement's result
+//! code and start time, the interrupt [`Flag`] and the methods of some virtual table modules are ever written.
 //! See journal/bugs/sqlite/queue-skips-hooks.md and journal/design/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
@@ -10,10 +10,11 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::UNIX_EPOCH;
 
 use rusqlite::ffi::{
-    SQLITE_MISMATCH, SQLITE_OK, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_UTF8, sqlite3, sqlite3_module,
-    sqlite3_stmt, sqlite3_value, sqlite3_vtab,
+    SQLITE_MISMATCH, SQLITE_OK, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_TRACE_PROFILE, SQLITE_UTF8,
+    sqlite3, sqlite3_module, sqlite3_stmt, sqlite3_value, sqlite3_vtab,
 };
 
 use super::api::{TableDeclarer, TraceSetter, get_api, get_module_functions, get_trace_setter};
@@ -23,6 +24,10 @@ use super::statement::Statement;
 
 /// A prepared statement's structure is larger than this, and has its result code within it.
 const STATEMENT_PREFIX_BYTES: usize = 96;
+/// Its pointer to its text follows its start time, at a smaller offset than this.
+const MAX_TEXT_OFFSET: usize = 512;
+/// SQLite counts time from the start of the Julian period.
+const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 
 static LAYOUT: OnceLock<Layout> = OnceLock::new();
 
@@ -117,12 +122,12 @@ pub(super) struct TraceLayout {
     parser: usize,
     /// In a prepared statement.
     result_code: usize,
+    /// In a prepared statement. Its run has an end event only if this is positive.
+    start_time: usize,
     /// A [`VirtualTableState`], unless SQLite was built without virtual tables.
     virtual_tables: Option<usize>,
     /// Set by `sqlite3_interrupt`. SQLite clears it only when no statement is running.
     pub interrupt: Option<Flag>,
-    /// Set by `PRAGMA query_only`, which an authorizer or an interrupt could keep from clearing it.
-    pub query_only: Flag,
 }
 
 /// One bit of a word in `struct sqlite3`.
@@ -163,10 +168,6 @@ impl Flag {
 
     pub fn is_set(self, connection: RawConnection) -> bool {
         self.get_word(&connection).load(Ordering::Relaxed) & self.mask != 0
-    }
-
-    pub fn set_bit(self, connection: RawConnection) {
-        self.get_word(&connection).fetch_or(self.mask, Ordering::Relaxed);
     }
 
     pub fn clear_bit(self, connection: RawConnection) {
@@ -356,10 +357,7 @@ impl TraceLayout {
             }
             Ok(())
         })?;
-        let query_only = Flag::locate_bit(scratch, |is_set| {
-            let sql = if is_set { c"PRAGMA query_only=1" } else { c"PRAGMA query_only=0" };
-            scratch.query_rows(sql, |_| {})
-        })?;
+        let start_time = Self::locate_start_time(scratch, setter)?;
         let virtual_tables = Self::locate_virtual_tables(scratch)?;
         let create_layout = || {
             Some(Self {
@@ -376,10 +374,45 @@ impl TraceLayout {
                     None => None,
                 },
                 interrupt,
-                query_only: query_only?,
+                start_time: start_time?,
             })
         };
         Ok(create_layout())
+    }
+
+    /// Compares a statement at its first row, with and without profile events.
+    fn locate_start_time(
+        scratch: RawConnection,
+        setter: TraceSetter,
+    ) -> rusqlite::Result<Option<usize>> {
+        extern "C" fn ignore_event(_: c_uint, _: usize, _: usize, _: usize) -> c_int {
+            0
+        }
+        let api = get_api();
+        // SAFETY: each read is aligned, and precedes the statement's pointer to its text.
+        unsafe {
+            let statement = Statement::prepare(scratch, c"SELECT 1")?;
+            let handle = statement.as_ptr();
+            let is_text = |offset| {
+                handle.byte_add(offset).cast::<*const c_char>().read_volatile() == (api.sql)(handle)
+            };
+            let mut candidates: Vec<_> = (0..MAX_TEXT_OFFSET)
+                .step_by(align_of::<i64>())
+                .take_while(|&offset| !is_text(offset))
+                .collect();
+            for mask in [SQLITE_TRACE_PROFILE, 0] {
+                setter(scratch.as_ptr(), mask, ignore_event as *const c_void, null_mut());
+                if (api.step)(handle) != SQLITE_ROW {
+                    return Err(scratch.get_error());
+                }
+                candidates.retain(|&offset| {
+                    let time_ms = handle.byte_add(offset).cast::<i64>().read_volatile();
+                    if mask == 0 { time_ms == 0 } else { time_ms >= UNIX_EPOCH_JULIAN_MS }
+                });
+                (api.reset)(handle);
+            }
+            Ok(get_only_offset(&candidates))
+        }
     }
 
     /// Compares the words from `start` on, inside and outside a callback of the parser.
@@ -467,11 +500,6 @@ impl TraceLayout {
             .is_some_and(|state| state.transaction_count > 0 && state.transactions.is_null())
     }
 
-    /// Returns whether the transaction has written a virtual table.
-    pub fn has_virtual_table_writes(&self, connection: RawConnection) -> bool {
-        self.get_virtual_table_state(connection).is_some_and(|state| state.transaction_count > 0)
-    }
-
     /// Returns the field that points to the methods of the module `name`, if there is one.
     pub fn find_module_methods(
         &self,
@@ -529,6 +557,20 @@ impl TraceLayout {
     pub unsafe fn get_result_code(&self, statement: *mut sqlite3_stmt) -> c_int {
         // SAFETY: the offset is that of an integer.
         unsafe { statement.byte_add(self.result_code).cast::<c_int>().read() }
+    }
+
+    /// Does nothing if the timer of this run has started.
+    ///
+    /// # Safety
+    ///
+    /// `statement` is running and has text, and this thread has its connection.
+    pub unsafe fn start_profile_timer(&self, statement: *mut sqlite3_stmt) {
+        // SAFETY: the offset is that of a 64-bit integer.
+        let start_time_ms = unsafe { &mut *statement.byte_add(self.start_time).cast::<i64>() };
+        if *start_time_ms == 0 {
+            let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+            *start_time_ms = UNIX_EPOCH_JULIAN_MS + unix_ms;
+        }
     }
 
     /// Returns whether `statement` has failed with `old_code`, and makes it return `new_code` if so.

@@ -122,13 +122,31 @@ impl RawConnection {
             .map(|write| write.statement)
     }
 
-    pub fn is_incremental_vacuum_running(self) -> bool {
-        self.list_running_writes().any(|write| write.is_incremental_vacuum())
+    /// Returns the running statements that have text, and are neither at a row nor waiting for a retry.
+    pub fn list_executing_statements(
+        self,
+        layout: &TraceLayout,
+    ) -> impl Iterator<Item = *mut sqlite3_stmt> {
+        let api = get_api();
+        // SAFETY: see `RawConnection::new`. Statements are only inspected.
+        self.list_running_statements().filter(move |&statement| unsafe {
+            !(api.sql)(statement).is_null()
+                && (api.data_count)(statement) == 0
+                && layout.get_result_code(statement) & 0xff != SQLITE_BUSY
+        })
     }
 
-    /// Returns whether a write got `SQLITE_BUSY`, and awaits a retry.
-    pub fn has_busy_write(self) -> bool {
-        self.list_running_writes().any(|write| write.is_busy())
+    /// Returns whether the only running writes are `incremental_vacuum` pragmas outside a transaction.
+    pub fn is_autocommit_vacuum_running(self) -> bool {
+        self.is_autocommit()
+            && self.has_running_write()
+            && self.list_running_writes().all(|write| write.is_incremental_vacuum())
+    }
+
+    /// Returns whether writes are running, and each waits for a call of the application.
+    pub fn has_only_suspended_writes(self) -> bool {
+        self.has_running_write()
+            && self.list_running_writes().all(|write| write.may_defer_commit() || write.is_busy())
     }
 
     pub fn has_running_write(self) -> bool {
@@ -220,6 +238,11 @@ pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes sever
 pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
     PRAGMA or EXPLAIN, or a write that has rows left or got SQLITE_BUSY, is reset, where drivers \
     ignore a failure; first close that statement's cursor, and any writable blob";
+pub(super) const OPEN_CURSOR_REASON: &str = "a write was rolled back, because it could not end its \
+    transaction while a writable blob or another write's cursor was open; close each of those \
+    first, and before an SQL function returns";
+pub(super) const PREPARED_VACUUM_REASON: &str = "incremental_vacuum would yield rows before its \
+    commit; prepare it outside a transaction, or run it between BEGIN and COMMIT";
 const BLOB_REASON: &str = "a writable blob would commit as it closes, where drivers ignore a \
     failure; open it between BEGIN and COMMIT, or add autocommit_returning=1";
 const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows before their commit, \
@@ -235,6 +258,15 @@ const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that 
 pub(super) fn is_serialize_statement(sql: &CStr) -> bool {
     let sql = sql.to_bytes();
     sql.starts_with(b"PRAGMA \"") && sql.ends_with(b"\".page_count")
+}
+
+/// # Safety
+///
+/// `statement` is prepared, and this thread has its connection.
+pub(super) unsafe fn is_release_statement(statement: *mut sqlite3_stmt) -> bool {
+    // SAFETY: guaranteed by the caller.
+    let sql = unsafe { borrow_text((get_api().sql)(statement)) };
+    sql.is_some_and(|sql| split_keyword(sql.to_bytes()).0 == "RELEASE")
 }
 
 /// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.

@@ -92,6 +92,8 @@ impl Statement {
                 match (api.step)(self.handle) {
                     SQLITE_ROW => read_row(&Row(self.handle)),
                     SQLITE_DONE => break Ok(()),
+                    // If this code has replaced `SQLITE_DONE`, the connection still has that one.
+                    SQLITE_NOMEM => break Err(create_sql_error(SQLITE_NOMEM, "out of memory")),
                     _ => break Err(self.connection.get_error()),
                 }
             };

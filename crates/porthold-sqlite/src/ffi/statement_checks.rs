@@ -8,7 +8,7 @@ use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::get_state_for_release;
 use super::open_file::OpenFile;
-use super::refusals::{DEFERRED_COMMIT_REASON, is_serialize_statement};
+use super::refusals::is_serialize_statement;
 use super::script::split_keyword;
 use super::statement::Instruction;
 use crate::error::{VfsError, VfsResult};
@@ -19,7 +19,7 @@ use crate::error::{VfsError, VfsResult};
 ///
 /// `file` is an open Porthold file, and the result is its only borrow.
 #[inline]
-unsafe fn get_checked_state<'a>(file: *mut sqlite3_file) -> Option<&'a mut OpenFile> {
+pub(super) unsafe fn get_checked_state<'a>(file: *mut sqlite3_file) -> Option<&'a mut OpenFile> {
     // SAFETY: guaranteed by the caller.
     unsafe { get_state_for_release(file) }.filter(|state| state.session.pipeline.is_none())
 }
@@ -34,7 +34,6 @@ pub(super) struct StatementStart {
     pub is_only_statement: bool,
     /// Whether a virtual table is running it as the transaction ends.
     pub is_part_of_commit: bool,
-    pub has_virtual_table_writes: bool,
 }
 
 impl StatementStart {
@@ -51,15 +50,6 @@ impl StatementStart {
         let get_sql =
             || unsafe { borrow_text((get_api().sql)(self.statement)) }.unwrap_or_default();
         let Some(state) = get_state() else { return Ok(()) };
-        // This statement is checked below, and the block resumes at its end. One with rows,
-        // or another such pragma, would return to the application before that.
-        if state.write_block.is_some()
-            // SAFETY: guaranteed by the caller.
-            && unsafe { (get_api().column_count)(self.statement) } == 0
-            && split_keyword(get_sql().to_bytes()).0 != "PRAGMA"
-        {
-            state.suspend_write_block();
-        }
         if let Some(error) = state.find_unreported_rollback()
             && (self.may_use_database || split_keyword(get_sql().to_bytes()).0 == "PRAGMA")
         {
@@ -80,12 +70,6 @@ impl StatementStart {
         state.has_inherited_lock |=
             is_locked && self.is_outermost_autocommit && self.is_only_statement;
         let may_serialize = is_locked && state.may_serialize;
-        // Any other write is checked as it takes the write lock.
-        let may_share_write_lock = state.session.has_write_lock()
-            && !state.session.options.allows_autocommit_returning
-            && !self.is_only_statement
-            && !self.is_part_of_commit
-            && (self.is_outermost_autocommit || state.may_suspend_write);
         // A statement that takes the shared lock gets this error there.
         let must_report_failure = state.has_unreported_failure()
             && self.is_outermost_autocommit
@@ -95,7 +79,7 @@ impl StatementStart {
                 || state.has_inherited_lock
                 || state.has_uncommitted_pages()
                 || state.session.store.compute().is_stopped())
-            && connection.may_open_transaction(file, get_sql(), false)
+            && connection.may_open_transaction(file, get_sql())
             && let Some(state) = get_state()
         {
             state.session.store.check_running()?;
@@ -107,20 +91,6 @@ impl StatementStart {
             }
             state.session.check_snapshot_is_current()?;
             state.has_inherited_lock = false;
-        }
-        // A nested write commits with the lock's owner, unless that is suspended. An index would
-        // drop its pending terms after the refusal of its flush.
-        let is_independent_write = || {
-            self.is_outermost_autocommit
-                || !self.has_virtual_table_writes
-                    && (connection.has_busy_write() || connection.is_incremental_vacuum_running())
-        };
-        if may_share_write_lock
-            && is_independent_write()
-            && connection.is_commit_deferred()
-            && connection.may_open_transaction(file, get_sql(), true)
-        {
-            return Err(VfsError::Refused(DEFERRED_COMMIT_REASON.into()));
         }
         if may_serialize && is_serialize_statement(get_sql()) {
             return get_state().map_or(Ok(()), OpenFile::prepare_image);
@@ -146,35 +116,6 @@ pub(super) unsafe fn record_reported_error(file: *mut sqlite3_file) {
     }
 }
 
-/// Resumes the file's write block after a statement, unless that `will_run_again` with no start event.
-///
-/// # Safety
-///
-/// As for [`record_reported_error`].
-#[inline]
-pub(super) unsafe fn update_write_block(file: *mut sqlite3_file, will_run_again: bool) {
-    // SAFETY: guaranteed by the caller.
-    let Some(state) = (unsafe { get_checked_state(file) }) else { return };
-    let Some(block) = &mut state.write_block else { return };
-    if will_run_again {
-        block.suspend();
-    } else {
-        block.resume();
-    }
-}
-
-/// Returns whether the file has the write lock, and promises that a write is durable when it succeeds.
-///
-/// # Safety
-///
-/// As for [`record_reported_error`].
-pub(super) unsafe fn must_commit_at_once(file: *mut sqlite3_file) -> bool {
-    // SAFETY: guaranteed by the caller.
-    unsafe { get_checked_state(file) }.is_some_and(|state| {
-        state.session.has_write_lock() && !state.session.options.allows_autocommit_returning
-    })
-}
-
 /// Makes SQLite release a lock that it has kept past the end of its transaction.
 ///
 /// # Safety
@@ -197,17 +138,15 @@ pub(super) unsafe fn release_unused_lock(file: *mut sqlite3_file) {
 }
 
 impl RawConnection {
-    /// Returns whether `sql` may use `file`, or with `is_write`, may write it.
+    /// Returns whether `sql` may use `file`.
     #[cold]
-    fn may_open_transaction(self, file: *mut sqlite3_file, sql: &CStr, is_write: bool) -> bool {
+    fn may_open_transaction(self, file: *mut sqlite3_file, sql: &CStr) -> bool {
         let index = self.list_schemas().position(|schema| self.get_file(schema) == file);
         let Ok((instructions, _)) = self.list_instructions(sql.to_bytes()) else {
             return split_keyword(sql.to_bytes()).0 != "ROLLBACK";
         };
-        instructions.iter().any(|Instruction { opcode, operands: [database, mode, ..], .. }| {
-            opcode == "Transaction"
-                && index == Some(*database as usize)
-                && (*mode != 0 || !is_write)
+        instructions.iter().any(|Instruction { opcode, operands: [database, ..], .. }| {
+            opcode == "Transaction" && index == Some(*database as usize)
         })
     }
 }

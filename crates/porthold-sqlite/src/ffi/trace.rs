@@ -11,9 +11,9 @@ use std::rc::Rc;
 
 use porthold_core::Lsn;
 use rusqlite::ffi::{
-    SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_OK, SQLITE_PERM,
-    SQLITE_READONLY, SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW,
-    SQLITE_TRACE_STMT, sqlite3_file, sqlite3_stmt,
+    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_PERM, SQLITE_SCHEMA,
+    SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW, SQLITE_TRACE_STMT, sqlite3_file,
+    sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
@@ -22,10 +22,8 @@ use super::file::find_file;
 use super::fork::is_forked;
 use super::private_state::{Flag, Trace, TraceLayout};
 use super::report::report_error;
-use super::statement_checks::{
-    StatementStart, must_commit_at_once, record_reported_error, release_unused_lock,
-    update_write_block,
-};
+use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
+use super::statement_end::StatementEnd;
 use crate::error::VfsError;
 
 const OBSERVED_EVENTS: c_uint = SQLITE_TRACE_STMT | SQLITE_TRACE_PROFILE | SQLITE_TRACE_CLOSE;
@@ -59,9 +57,7 @@ struct Refusal {
     statement: *mut sqlite3_stmt,
     /// The result code that it must return.
     code: c_int,
-    /// The result code that SQLite gives it.
-    sqlite_code: c_int,
-    /// The flag that causes `sqlite_code`, if it is set for this statement alone.
+    /// The interrupt flag, if it is set for this statement alone.
     flag: Option<Flag>,
 }
 
@@ -125,8 +121,20 @@ impl Tracer {
         self.layout.is_compiling(self.connection)
     }
 
-    pub fn get_query_only_flag(&self) -> Flag {
-        self.layout.query_only
+    /// Returns whether the running statements are the library's own.
+    pub fn is_suspended(&self) -> bool {
+        self.is_suspended.get()
+    }
+
+    /// Makes each executing statement have an end event. SQLite omits that if the callback was not
+    /// installed at the statement's start, or if the statement has resumed after `SQLITE_BUSY`.
+    pub fn request_end_events(self: &Rc<Self>) {
+        // A connection that is closing has no such statement, and accepts no callback.
+        for statement in self.connection.list_executing_statements(self.layout) {
+            self.install_callback();
+            // SAFETY: the statement is running, and has text.
+            unsafe { self.layout.start_profile_timer(statement) };
+        }
     }
 
     /// Does nothing if the callback is installed.
@@ -222,7 +230,6 @@ impl Tracer {
             is_outermost_autocommit: is_outermost && connection.is_autocommit(),
             is_only_statement: layout.count_running_statements(connection) == 1,
             is_part_of_commit: layout.is_ending_transaction(connection),
-            has_virtual_table_writes: layout.has_virtual_table_writes(connection),
         };
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
@@ -239,36 +246,25 @@ impl Tracer {
         if let Some(Refusal { flag: Some(flag), .. }) = self.refusal.take() {
             flag.clear_bit(connection);
         }
-        let is_refused_write = matches!(error, VfsError::Refused(_));
-        let code =
-            report_error(error, if is_refused_write { SQLITE_PERM } else { SQLITE_IOERR_READ });
-        // The caller of a nested read could ignore its error. Clearing a flag needs the end event.
-        let fails_alone =
-            (is_outermost || is_refused_write) && !self.is_compiling() && !self.is_replaced();
-        // An interrupt would roll back the changes of the unfinished statement too.
-        let query_only = (fails_alone && is_refused_write).then_some(layout.query_only);
-        let flag =
-            query_only.or(layout.interrupt).filter(|flag| fails_alone && !flag.is_set(connection));
-        let sqlite_code = if let Some(query_only) = query_only {
-            query_only.set_bit(connection);
-            SQLITE_READONLY
-        } else {
-            connection.interrupt_statements();
-            SQLITE_INTERRUPT
-        };
-        self.refusal.set(Some(Refusal { statement, code, sqlite_code, flag }));
+        let is_refused = matches!(error, VfsError::Refused(_));
+        let code = report_error(error, if is_refused { SQLITE_PERM } else { SQLITE_IOERR_READ });
+        // The caller of a nested read could ignore its error. Clearing the flag needs the end event.
+        let fails_alone = is_outermost && !self.is_compiling() && !self.is_replaced();
+        let flag = layout.interrupt.filter(|flag| fails_alone && !flag.is_set(connection));
+        connection.interrupt_statements();
+        self.refusal.set(Some(Refusal { statement, code, flag }));
     }
 
     /// # Safety
     ///
     /// As for [`Self::handle_end`], with the refused statement.
     #[cold]
-    unsafe fn complete_refusal(&self, Refusal { statement, code, sqlite_code, flag }: Refusal) {
+    unsafe fn complete_refusal(&self, Refusal { statement, code, flag }: Refusal) {
         let Self { connection, layout, .. } = *self;
         // SAFETY: as in `handle_start`.
         let has_failed = unsafe {
             // After `SQLITE_SCHEMA`, the statement would run again with no flag and no event.
-            [sqlite_code, SQLITE_SCHEMA]
+            [SQLITE_INTERRUPT, SQLITE_SCHEMA]
                 .into_iter()
                 .any(|old_code| layout.replace_result_code(statement, old_code, code))
         };
@@ -278,35 +274,13 @@ impl Tracer {
         }
         // A write must not continue in a transaction that the interrupt may have rolled back.
         if let Some(flag) = flag
-            && (sqlite_code == SQLITE_READONLY || !connection.has_running_write())
+            && !connection.has_running_write()
         {
             flag.clear_bit(connection);
         }
         // Another database may have been busy, and a retry has no event.
         if !has_failed {
             connection.interrupt_statements();
-        }
-    }
-
-    /// Ends an autocommit write that has a file's write lock, and got `code` from an attached database.
-    /// Other writes would join its transaction with no lock call. Its retry starts anew, as in SQLite 3.55.
-    ///
-    /// # Safety
-    ///
-    /// As for [`Self::handle_end`].
-    #[cold]
-    unsafe fn end_busy_write(&self, statement: *mut sqlite3_stmt, code: c_int) {
-        let api = get_api();
-        // SAFETY: as in `handle_start`. The statement is not executing during this event.
-        unsafe {
-            if self.connection.is_autocommit()
-                && (api.stmt_busy)(statement) != 0
-                && (api.stmt_readonly)(statement) == 0
-                && self.list_files().any(|file| must_commit_at_once(file))
-            {
-                (api.reset)(statement);
-                self.layout.replace_result_code(statement, SQLITE_OK, code);
-            }
         }
     }
 
@@ -326,12 +300,9 @@ impl Tracer {
                 self.refusal.set(None);
                 self.complete_refusal(refusal);
             }
-            let code = layout.get_result_code(statement);
-            if code & 0xff == SQLITE_BUSY {
-                self.end_busy_write(statement, code);
-            }
-            let will_run_again = code == SQLITE_SCHEMA;
-            self.list_files().for_each(|file| update_write_block(file, will_run_again));
+            let end = StatementEnd { connection, layout, statement };
+            self.list_files().for_each(|file| end.end_uncommitted_write(file));
+            end.end_failed_release();
             if let Some((_, token)) = commit
                 && layout.replace_result_code(statement, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC)
             {

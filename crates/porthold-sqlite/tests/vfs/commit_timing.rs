@@ -30,11 +30,11 @@ const STATE_QUERY: &str = "SELECT format('orders=%d notes=%d titles=%d setting=%
     (SELECT v FROM notes_config WHERE k = 'counter'),
     (SELECT hex(image) FROM receipts))";
 /// Stands for a write through `sqlite3_blob_open`.
-const BLOB: &str = "blob";
-const INSERT: &str = "INSERT INTO orders (state) VALUES ('new')";
-const RETURNING: &str = "INSERT INTO orders (state) VALUES ('new'), ('new') RETURNING id";
+pub const BLOB: &str = "blob";
+pub const INSERT: &str = "INSERT INTO orders (state) VALUES ('new')";
+pub const RETURNING: &str = "INSERT INTO orders (state) VALUES ('new'), ('new') RETURNING id";
 const CONFLICT: &str = "INSERT OR ROLLBACK INTO orders (id) VALUES (1), (1)";
-const VACUUM: &str = "PRAGMA incremental_vacuum(2)";
+pub const VACUUM: &str = "PRAGMA incremental_vacuum(2)";
 /// Each of these keeps other writes from committing until it ends.
 const UNFINISHED_STATEMENTS: [&str; 8] = [
     RETURNING,
@@ -61,14 +61,14 @@ const OTHER_STATEMENTS: [&str; 10] = [
 ];
 
 /// A statement or a blob that has had its first step. It must be closed before its connection.
-enum Cursor {
+pub enum Cursor {
     Statement(*mut sqlite3_stmt, c_int),
     Blob(*mut sqlite3_blob),
 }
 
 impl Cursor {
     /// Returns the cursor and the result code of its first step. A blob gets the value `byte`.
-    fn open(connection: &Connection, sql: &str, byte: u8) -> (Self, c_int) {
+    pub fn open(connection: &Connection, sql: &str, byte: u8) -> (Self, c_int) {
         // SAFETY: the connection is open, and each text is a C string.
         unsafe {
             let handle = connection.handle();
@@ -93,7 +93,7 @@ impl Cursor {
     }
 
     /// Returns the result code of the last step if `reads_rows`, and that of the close.
-    fn close(self, reads_rows: bool) -> [c_int; 2] {
+    pub fn close(self, reads_rows: bool) -> [c_int; 2] {
         // SAFETY: each handle is open or null.
         unsafe {
             match self {
@@ -134,7 +134,7 @@ fn list_cases() -> Vec<Case> {
     cases
 }
 
-fn create_tables(connection: &Connection) {
+pub fn create_tables(connection: &Connection) {
     connection.execute_batch(SCHEMA).unwrap();
     connection.execute_batch("PRAGMA synchronous=OFF; CREATE TEMP TABLE ids (id)").unwrap();
     create_sql_runner(connection);
@@ -205,11 +205,16 @@ fn write_cannot_continue_after_its_transaction_was_rolled_back() {
     );
     connection.execute_batch(&trigger).unwrap();
     let old_state: String = query_value(&connection, STATE_QUERY);
-    let (cursor, _) = Cursor::open(&connection, VACUUM, 0);
-    connection.execute_batch("BEGIN; ROLLBACK").unwrap();
-    assert_eq!(cursor.close(true), [SQLITE_IOERR_READ; 2]);
-    assert_last_error("transaction was rolled back");
-    assert_fails(&connection, "INSERT INTO requests VALUES (1)", SQLITE_IOERR_READ);
+    for mmap_size in [1 << 30, 0] {
+        connection.pragma_update(None, "mmap_size", mmap_size).unwrap();
+        check_integrity(&connection);
+        connection.execute_batch("BEGIN").unwrap();
+        let (cursor, _) = Cursor::open(&connection, VACUUM, 0);
+        connection.execute_batch("ROLLBACK").unwrap();
+        assert_eq!(cursor.close(true), [SQLITE_IOERR_READ; 2], "mmap_size={mmap_size}");
+        assert_last_error("transaction was rolled back");
+        assert_fails(&connection, "INSERT INTO requests VALUES (1)", SQLITE_IOERR_READ);
+    }
     assert_eq!(query_value::<String>(&primary.connect(), STATE_QUERY), old_state);
     connection.execute_batch(INSERT).unwrap();
     check_integrity(&primary.connect());

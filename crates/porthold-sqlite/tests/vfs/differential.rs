@@ -130,8 +130,14 @@ fn run_seed(seed: u64) {
                     ..10 => generate_control_statement(&mut random),
                     _ => generate_data_statement(&mut random),
                 };
-                let results =
+                let mut results =
                     [&actual, &expected].map(|connection| run_statement(connection, &sql));
+                // Outside a transaction, `incremental_vacuum` omits its rows, which have no column.
+                if actual.is_autocommit()
+                    && let Ok(rows) = &mut results[1]
+                {
+                    rows.retain(|row| !row.is_empty());
+                }
                 assert_eq!(results[0], results[1], "{context}: {sql}");
             }
         }

@@ -9,5 +9,6 @@ mod queue;
 mod refusals;
 mod script_state;
 mod scripts;
+mod statement_end;
 mod statement_trace;
 mod transactions;

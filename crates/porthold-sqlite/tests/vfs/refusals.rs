@@ -170,10 +170,7 @@ fn refused_transaction_commits_nothing_in_an_attached_wal_file() {
     ] {
         assert_fails(&connection, &sql, SQLITE_PERM);
         assert_last_error("several databases");
-        // After any failed `RELEASE`, SQLite rolls back and leaves an empty transaction open.
-        if sql.ends_with("RELEASE outer") {
-            connection.execute_batch("COMMIT").unwrap();
-        }
+        assert_fails(&connection, "COMMIT", SQLITE_ERROR);
         assert!(connection.is_autocommit(), "{sql}");
         assert_eq!(
             (get_total(&reader), query_value(&connection, count_notes)),

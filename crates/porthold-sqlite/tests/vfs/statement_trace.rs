@@ -235,12 +235,14 @@ fn rollback_that_the_compiler_ignores_fails_the_statement() {
 fn refuses_a_write_whose_commit_waits_for_an_unfinished_pragma() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
-    primary.connect().execute_batch("PRAGMA auto_vacuum=INCREMENTAL").unwrap();
     let (connection, reader) = (primary.create_accounts(100), primary.connect());
+    let local_file = "ATTACH '' AS local; PRAGMA local.auto_vacuum=INCREMENTAL;
+        CREATE TABLE local.filler AS SELECT zeroblob(100000); DELETE FROM filler";
+    connection.execute_batch(local_file).unwrap();
     connection
         .execute_batch("DELETE FROM accounts WHERE id > 9; CREATE TABLE temp.notes (text)")
         .unwrap();
-    for pragma in ["journal_mode", "wal_checkpoint", "incremental_vacuum"] {
+    for pragma in ["journal_mode", "wal_checkpoint", "local.incremental_vacuum"] {
         let total = get_total(&reader);
         let mut statement = connection.prepare(&format!("PRAGMA {pragma}")).unwrap();
         let mut rows = statement.query([]).unwrap();
@@ -332,47 +334,6 @@ fn reset_of_returning_commits_the_writes_of_a_virtual_table() {
         drop(rows);
         assert_eq!(query_value::<i64>(&reader, "SELECT count(*) FROM notes('paid')"), row_count);
     }
-}
-
-#[test]
-fn no_write_joins_an_unfinished_incremental_vacuum() {
-    let cluster = Cluster::new();
-    let primary = cluster.start_primary();
-    primary.connect().execute_batch("PRAGMA auto_vacuum=INCREMENTAL").unwrap();
-    let connection = primary.create_accounts(500);
-    let reader = primary.connect();
-    create_sql_runner(&connection);
-    connection
-        .execute_batch("DELETE FROM accounts WHERE id > 9; CREATE TEMP TABLE ids (id)")
-        .unwrap();
-    let count_pages = || query_value::<i64>(&reader, "PRAGMA page_count");
-    for earlier_sql in ["", SUM, "INSERT INTO ids VALUES (1)", "PRAGMA query_only"] {
-        let old_page_count = count_pages();
-        let mut statement = connection.prepare("PRAGMA incremental_vacuum").unwrap();
-        let mut rows = statement.query([]).unwrap();
-        rows.next().unwrap().unwrap();
-        connection.execute_batch(earlier_sql).unwrap();
-        let blob = connection.blob_open("main", "accounts", "padding", 1, false);
-        assert_eq!(blob.err().unwrap().sqlite_extended_error_code(), Some(SQLITE_READONLY));
-        assert_fails(&connection, "INSERT OR ROLLBACK INTO accounts (id) VALUES (1)", SQLITE_PERM);
-        let code = connection.query_row("SELECT run_sql(?)", [DEPOSIT], |row| row.get(0));
-        assert_eq!(code, Ok(SQLITE_PERM));
-        assert!(!query_value::<bool>(&connection, "PRAGMA query_only"));
-        set_trace(&connection, false);
-        assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
-        drop(rows);
-        assert_eq!(count_pages(), old_page_count - 1);
-        assert_eq!(get_total(&connection), 1_000);
-    }
-    let run_at_row = |sql: &str| {
-        let run_sql = |_: &rusqlite::Row<'_>| connection.execute_batch(sql);
-        connection.query_row("PRAGMA incremental_vacuum", [], run_sql).unwrap();
-    };
-    run_at_row(&format!("BEGIN; {DEPOSIT}"));
-    connection.execute_batch(&format!("{DEPOSIT}; COMMIT")).unwrap();
-    run_at_row("PRAGMA query_only=1");
-    assert_fails(&connection, DEPOSIT, SQLITE_READONLY);
-    assert_eq!(get_total(&reader), 1_002);
 }
 
 #[test]

@@ -1,25 +1,37 @@
-//! Keeps an R-tree from holding a blob open between its calls.
+//! Keeps an R-tree or an FTS5 table from holding a blob open between its calls.
 //!
-//! SQLite's rollback keeps every shared lock while a blob is open. An R-tree closes its blob only
+//! SQLite's rollback keeps every shared lock while a blob is open. Such a table closes its blob only
 //! afterwards, so the next transaction would inherit the lock, and its snapshot.
 //! See journal/bugs/sqlite/new-trace-callback-hides-rollback.md.
 
 use std::ffi::{CStr, CString, c_int};
 use std::mem::offset_of;
+use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use rusqlite::ffi::{sqlite3_module, sqlite3_value, sqlite3_vtab, sqlite3_vtab_cursor};
+use rusqlite::ffi::{SQLITE_OK, sqlite3_module, sqlite3_value, sqlite3_vtab, sqlite3_vtab_cursor};
 
 use super::connection::{OwnedConnection, RawConnection};
 use super::private_state::TraceLayout;
 use crate::error::{VfsError, VfsResult};
 
-/// The name of each module, the columns of a table, and a row of it.
-const MODULES: [(&CStr, &str, &str); 3] = [
-    (c"rtree", "id, low, high", "NULL, 1, 2"),
-    (c"rtree_i32", "id, low, high", "NULL, 1, 2"),
-    (c"geopoly", "", "'[[0,0],[1,0],[1,1],[0,0]]'"),
+const RTREE_COLUMNS: &str = "id, low, high";
+/// The name of each module, the columns of a table, a row of it, and how to close its blob.
+const MODULES: [(&CStr, &str, &str, BlobCloser); 4] = [
+    (c"rtree", RTREE_COLUMNS, "NULL, 1, 2", BlobCloser::Savepoint),
+    (c"rtree_i32", RTREE_COLUMNS, "NULL, 1, 2", BlobCloser::Savepoint),
+    (c"geopoly", "", "'[[0,0],[1,0],[1,1],[0,0]]'", BlobCloser::Savepoint),
+    (c"fts5", "text", "'word'", BlobCloser::Cursor),
 ];
+
+/// The calls that close a table's blob, and have no other effect.
+#[derive(Clone, Copy)]
+enum BlobCloser {
+    /// `xSavepoint`.
+    Savepoint,
+    /// `xOpen` and `xClose`.
+    Cursor,
+}
 
 /// Version 4 of `sqlite3_module`. The bindings of an older SQLite lack its last method.
 #[derive(Clone, Copy)]
@@ -29,7 +41,7 @@ struct Methods {
     later_method: Option<unsafe extern "C" fn()>,
 }
 
-/// A copy of a module, with two methods replaced.
+/// A copy of a module, whose methods close the blob before they return.
 #[repr(C)]
 struct WrappedModule {
     methods: Methods,
@@ -37,14 +49,14 @@ struct WrappedModule {
     original_address: usize,
 }
 
-/// Refuses a SQLite whose R-trees keep a blob open in spite of [`wrap_rtree_modules`].
-pub(super) fn check_rtree_modules(layout: &TraceLayout) -> VfsResult<()> {
+/// Refuses a SQLite whose modules keep a blob open in spite of [`wrap_modules`].
+pub(super) fn check_modules(layout: &TraceLayout) -> VfsResult<()> {
     static LEAKING_MODULE: OnceLock<Option<&CStr>> = OnceLock::new();
     let module = match LEAKING_MODULE.get() {
         Some(module) => module,
         None => {
             let module = find_leaking_module(layout).map_err(|error| {
-                VfsError::Refused(format!("cannot test the R-tree modules: {error}"))
+                VfsError::Refused(format!("cannot test the virtual table modules: {error}"))
             })?;
             LEAKING_MODULE.get_or_init(|| module)
         }
@@ -62,9 +74,9 @@ pub(super) fn check_rtree_modules(layout: &TraceLayout) -> VfsResult<()> {
 fn find_leaking_module(layout: &TraceLayout) -> rusqlite::Result<Option<&'static CStr>> {
     let owner = OwnedConnection::open_scratch()?;
     let scratch = owner.0;
-    wrap_rtree_modules(scratch, layout);
+    wrap_modules(scratch, layout);
     scratch.query_rows(c"BEGIN", |_| {})?;
-    for (name, columns, row) in MODULES {
+    for (name, columns, row, _) in MODULES {
         if layout.find_module_methods(scratch, name).is_none() {
             continue;
         }
@@ -83,14 +95,15 @@ fn find_leaking_module(layout: &TraceLayout) -> rusqlite::Result<Option<&'static
     Ok(None)
 }
 
-/// Applies to the R-trees that `connection` has not used yet.
-pub(super) fn wrap_rtree_modules(connection: RawConnection, layout: &TraceLayout) {
-    static WRAPPERS: [OnceLock<Option<WrappedModule>>; 3] = [const { OnceLock::new() }; 3];
-    for ((name, ..), wrapper) in MODULES.into_iter().zip(&WRAPPERS) {
+/// Applies to the tables that `connection` has not used yet.
+pub(super) fn wrap_modules(connection: RawConnection, layout: &TraceLayout) {
+    static WRAPPERS: [OnceLock<Option<WrappedModule>>; MODULES.len()] =
+        [const { OnceLock::new() }; MODULES.len()];
+    for ((name, .., closer), wrapper) in MODULES.into_iter().zip(&WRAPPERS) {
         let Some(methods) = layout.find_module_methods(connection, name) else { continue };
         // SAFETY: this thread has the connection, and SQLite's own modules are static.
         unsafe {
-            if let Some(wrapper) = wrapper.get_or_init(|| WrappedModule::new(*methods))
+            if let Some(wrapper) = wrapper.get_or_init(|| WrappedModule::new(*methods, closer))
                 && wrapper.original_address == (*methods).addr()
             {
                 *methods = std::ptr::from_ref(wrapper).cast();
@@ -100,12 +113,12 @@ pub(super) fn wrap_rtree_modules(connection: RawConnection, layout: &TraceLayout
 }
 
 impl WrappedModule {
-    /// Returns `None` unless `xSavepoint` exists and keeps no state, so that it can be called at any time.
+    /// Returns `None` if `closer` needs an `xSavepoint` that is missing or keeps state.
     ///
     /// # Safety
     ///
     /// `module` has the fields of its version.
-    unsafe fn new(module: *const sqlite3_module) -> Option<Self> {
+    unsafe fn new(module: *const sqlite3_module, closer: BlobCloser) -> Option<Self> {
         // SAFETY: guaranteed by the caller. Each method may be null.
         let original = unsafe {
             let length = match module.cast::<c_int>().read() {
@@ -119,14 +132,20 @@ impl WrappedModule {
             original.base.iVersion = original.base.iVersion.min(4);
             original
         };
-        let sqlite3_module { xSavepoint: Some(_), xRelease: None, xRollbackTo: None, .. } =
-            original.base
-        else {
-            return None;
-        };
         let mut methods = original;
-        methods.base.xUpdate = methods.base.xUpdate.and(Some(update_row));
-        methods.base.xClose = Some(close_cursor);
+        match (closer, original.base) {
+            (
+                BlobCloser::Savepoint,
+                sqlite3_module { xSavepoint: Some(_), xRelease: None, xRollbackTo: None, .. },
+            ) => {
+                methods.base.xUpdate = methods.base.xUpdate.and(Some(update_row));
+                methods.base.xClose = Some(close_cursor);
+            }
+            (BlobCloser::Savepoint, _) => return None,
+            (BlobCloser::Cursor, _) => {
+                methods.base.xUpdate = methods.base.xUpdate.and(Some(update_row_and_close_cursor));
+            }
+        }
         Some(Self { methods, original: original.base, original_address: module.addr() })
     }
 }
@@ -160,6 +179,27 @@ unsafe extern "C" fn update_row(
         run_and_close_blob(table, |original| {
             original.xUpdate.expect("the module was checked")(table, count, values, rowid)
         })
+    }
+}
+
+unsafe extern "C" fn update_row_and_close_cursor(
+    table: *mut sqlite3_vtab,
+    count: c_int,
+    values: *mut *mut sqlite3_value,
+    rowid: *mut i64,
+) -> c_int {
+    // SAFETY: these are SQLite's arguments for the method. The caller of `xOpen` sets the cursor's table.
+    unsafe {
+        let original = &(*(*table).pModule.cast::<WrappedModule>()).original;
+        let code = original.xUpdate.expect("the module was checked")(table, count, values, rowid);
+        let mut cursor = null_mut();
+        let open_code = original.xOpen.expect("every module has xOpen")(table, &mut cursor);
+        if open_code == SQLITE_OK {
+            (*cursor).pVtab = table;
+            original.xClose.expect("every module has xClose")(cursor);
+        }
+        // `xOpen` runs a statement, whose error can have rolled back the transaction.
+        if code == SQLITE_OK { open_code } else { code }
     }
 }
 

@@ -1,0 +1,109 @@
+//! Keeps the result of a statement that has just ended from misstating its transaction.
+//!
+//! By default, no call returns to the application with an autocommit write uncommitted, so no later
+//! write can join one. See journal/design/sqlite-commit-timing.md.
+
+use rusqlite::ffi::{
+    SQLITE_BUSY, SQLITE_FULL, SQLITE_IOERR, SQLITE_NOMEM, SQLITE_OK, SQLITE_PERM, sqlite3_file,
+    sqlite3_stmt,
+};
+
+use super::api::get_api;
+use super::connection::RawConnection;
+use super::private_state::TraceLayout;
+use super::refusals::{OPEN_CURSOR_REASON, is_release_statement};
+use super::report::report_error;
+use super::statement_checks::get_checked_state;
+use crate::error::VfsError;
+
+/// A statement that is not executing, and whose result the application has yet to get.
+pub(super) struct StatementEnd {
+    pub connection: RawConnection,
+    pub layout: &'static TraceLayout,
+    pub statement: *mut sqlite3_stmt,
+}
+
+impl StatementEnd {
+    /// Ends a write that is busy with the write lock of `file`, or that SQLite should have committed.
+    ///
+    /// # Safety
+    ///
+    /// The statement is that of an end event, and `file` is an open Porthold file whose state is not borrowed.
+    #[inline]
+    pub unsafe fn end_uncommitted_write(&self, file: *mut sqlite3_file) {
+        let api = get_api();
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            let has_write_lock = || {
+                get_checked_state(file).is_some_and(|state| {
+                    state.session.has_write_lock()
+                        && !state.session.options.allows_autocommit_returning
+                })
+            };
+            if !has_write_lock() || (api.stmt_readonly)(self.statement) != 0 {
+                return;
+            }
+            let is_running = || (api.stmt_busy)(self.statement) != 0;
+            let code = self.layout.get_result_code(self.statement);
+            // An attached file was busy. A later reset would undo the writes that succeed
+            // meanwhile. A retry now starts anew, as in SQLite 3.55.
+            if code & 0xff == SQLITE_BUSY && is_running() {
+                (api.reset)(self.statement);
+                self.layout.replace_result_code(self.statement, SQLITE_OK, code);
+            }
+            if self.connection.is_autocommit()
+                && !is_running()
+                && has_write_lock()
+                && !self.layout.is_ending_transaction(self.connection)
+                && self.connection.has_only_suspended_writes()
+            {
+                self.roll_back_write(file);
+            }
+        }
+    }
+
+    /// Fails a write whose transaction waits for a cursor: one that its SQL function has left open,
+    /// or one that precedes a failed `BEGIN IMMEDIATE`.
+    ///
+    /// SQLite lets only `SQLITE_NOMEM` replace `SQLITE_DONE`, and only in an explicit transaction. So
+    /// an empty one stays open, which the next statement reports and ends.
+    ///
+    /// # Safety
+    ///
+    /// As for [`Self::end_uncommitted_write`].
+    #[cold]
+    unsafe fn roll_back_write(&self, file: *mut sqlite3_file) {
+        for sql in [c"BEGIN", c"ROLLBACK", c"BEGIN"] {
+            // If only the first succeeds, the next statement rolls back.
+            let _ = self.connection.query_rows(sql, |_| {});
+        }
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            self.layout.replace_result_code(self.statement, SQLITE_OK, SQLITE_NOMEM);
+            if let Some(state) = get_checked_state(file) {
+                state.defer_rollback(OPEN_CURSOR_REASON);
+            }
+        }
+        report_error(&VfsError::Refused(OPEN_CURSOR_REASON.into()), SQLITE_NOMEM);
+    }
+
+    /// Ends the empty transaction that SQLite leaves open after it has rolled back a `RELEASE` whose
+    /// commit failed. A retry would succeed with nothing to commit.
+    ///
+    /// # Safety
+    ///
+    /// The statement is that of an end event.
+    #[inline]
+    pub unsafe fn end_failed_release(&self) {
+        // SAFETY: guaranteed by the caller.
+        let has_failed = unsafe {
+            let code = self.layout.get_result_code(self.statement) & 0xff;
+            [SQLITE_PERM, SQLITE_IOERR, SQLITE_FULL].contains(&code)
+                && is_release_statement(self.statement)
+        };
+        if has_failed && self.connection.query_rows(c"ROLLBACK", |_| {}).is_err() {
+            // After a failure the transaction is as SQLite leaves it on a local file.
+            let _ = self.connection.force_rollback();
+        }
+    }
+}
