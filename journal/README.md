@@ -55,6 +55,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 ## Clients and the network
 
 - [client-library](design/client-library.md): The Rust client, and `bench` through it.
+- [affinity](design/affinity.md): The owner function, and queries that go to their pages' owners.
 - [client-overload](design/client-overload.md): Many clients on a full link, and discovery without polling.
 - [client-port-runtime](design/client-port-runtime.md): The I/O model of the client port.
 - [thread-per-core](design/thread-per-core.md): Each core has one single-threaded worker.

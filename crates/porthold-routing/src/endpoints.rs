@@ -61,6 +61,8 @@ struct Endpoint {
     /// For how long it has owed bytes and sent none, as of `checked_at`.
     silence: Duration,
     checked_at: Option<Instant>,
+    /// When bytes last arrived.
+    progress_at: Option<Instant>,
 }
 
 impl Endpoint {
@@ -135,8 +137,15 @@ impl EndpointSet {
     #[inline]
     pub fn record_progress(&mut self, index: usize, now: Instant) {
         let endpoint = &mut self.endpoints[index];
-        (endpoint.is_live, endpoint.silence, endpoint.checked_at) =
-            (true, Duration::ZERO, Some(now));
+        endpoint.is_live = true;
+        endpoint.silence = Duration::ZERO;
+        endpoint.checked_at = Some(now);
+        endpoint.progress_at = Some(now);
+    }
+
+    /// Returns whether bytes have arrived from endpoint `index` after `time`.
+    pub fn has_progress_since(&self, index: usize, time: Instant) -> bool {
+        self.endpoints[index].progress_at > Some(time)
     }
 
     /// Records that endpoint `index` has served a request, which resets its backoff.
@@ -327,6 +336,11 @@ impl EndpointSet {
     pub fn record_request(&mut self) {
         self.hedge_budget.deposit_share();
         self.retry_budget.deposit_share();
+    }
+
+    /// Takes a hedge from the budget, and returns whether there was one.
+    pub fn try_hedge(&mut self) -> bool {
+        self.hedge_budget.try_withdraw()
     }
 
     /// Takes a retry from the budget, and returns the delay before it.

@@ -4,6 +4,7 @@
 //! with windows, queues, hedging and retries. [`Driver`] shares a dispatcher between Tokio tasks.
 //! [`Failover`] and [`follow_sources`] run calls and streams that have their own connections. Only
 //! these three read a clock, which is Tokio's. See `docs/request-layer.md`.
+//! [`ownership`] assigns each page to a replica.
 
 mod budget;
 mod dispatcher;
@@ -11,6 +12,7 @@ mod driver;
 mod endpoints;
 mod error_class;
 mod failover;
+pub mod ownership;
 mod queue;
 mod request;
 mod rounds;

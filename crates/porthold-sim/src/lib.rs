@@ -4,6 +4,7 @@
 //! and the order of every task. A checker compares each answer with a plain model. See
 //! `docs/testing.md`.
 
+mod affinity;
 mod checker;
 mod commits;
 mod context;

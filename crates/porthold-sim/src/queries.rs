@@ -71,6 +71,14 @@ impl Call {
         Some(snapshot.lsn())
     }
 
+    /// Runs one step of a query whose steps may go to different nodes, and returns its LSN.
+    pub async fn run_step(self, position: Position, page: PageId) -> Result<Lsn> {
+        let deadline = self.draw_deadline();
+        let snapshot = self.open_snapshot(position, deadline).await?;
+        self.read_slices(snapshot, &[Slice { page, ..self.draw_slice() }], deadline).await?;
+        Ok(snapshot.lsn())
+    }
+
     /// Reads adjacent pages one at a time, which starts readahead if `page_stride` is 1.
     async fn scan_pages(&self, snapshot: Snapshot<'_>) -> Result<()> {
         let (context, pages) = (&self.world.context, &self.world.parameters.pages);

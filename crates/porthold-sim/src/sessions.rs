@@ -7,8 +7,12 @@ use porthold_compute::{Position, Transaction};
 use porthold_core::{Error, LogService, Lsn, Result};
 use tokio::time::sleep;
 
+use crate::affinity::AffinityClient;
+use crate::context::require;
 use crate::engine::{Call, ClientTimeout, Endpoint};
 use crate::world::World;
+
+const ROUTED_QUERY_PROBABILITY: f64 = 0.15;
 
 pub(crate) struct Session {
     world: Arc<World>,
@@ -18,12 +22,22 @@ pub(crate) struct Session {
     token: Lsn,
     /// Earlier transactions, to send again.
     history: Vec<Transaction>,
+    /// Each has its own view of the membership.
+    affinity_clients: [AffinityClient; 2],
 }
 
 impl Session {
     pub fn new(world: Arc<World>, session_index: usize) -> Self {
         let history = world.checker.lock().list_inherited_transactions();
-        Self { world, session_index, transaction_count: 0, token: Lsn(0), history }
+        let affinity_clients = [AffinityClient::new(&world), AffinityClient::new(&world)];
+        Self {
+            world,
+            session_index,
+            transaction_count: 0,
+            token: Lsn(0),
+            history,
+            affinity_clients,
+        }
     }
 
     /// Sends requests until the simulated time `end_time`.
@@ -33,6 +47,8 @@ impl Session {
         while context.now() < end_time && !world.has_ended() {
             if context.draw_bool(parameters.commit_probability) {
                 self.send_write().await;
+            } else if context.draw_bool(ROUTED_QUERY_PROBABILITY) {
+                self.send_routed_query().await;
             } else {
                 self.send_query().await;
             }
@@ -78,6 +94,22 @@ impl Session {
         if let Some(Some(lsn)) = query.await {
             self.token = self.token.max(lsn);
         }
+    }
+
+    async fn send_routed_query(&mut self) {
+        let context = &self.world.context;
+        let [first, second] = &self.affinity_clients;
+        if first.get_members() != second.get_members() {
+            context.count("affinity.disagreement");
+        }
+        let client = &mut self.affinity_clients[context.draw_index(2)];
+        // A client also serves new sessions, which accept a replica that lags.
+        let token = context.choose(&[self.token, self.token, Lsn(0)]);
+        let lsns = client.run_query(&self.world, token).await;
+        let Some(&lsn) = lsns.first() else { return };
+        require!(context, lsn >= token, "P3: a routed query with token={token} read at lsn={lsn}");
+        require!(context, lsns.iter().all(|&it| it == lsn), "P1: one query read at lsns={lsns:?}");
+        self.token = self.token.max(lsn);
     }
 
     fn draw_transaction(&mut self) -> Transaction {
@@ -148,7 +180,7 @@ impl Session {
 }
 
 impl World {
-    fn draw_timeout(&self) -> ClientTimeout {
+    pub fn draw_timeout(&self) -> ClientTimeout {
         let World { context, parameters, .. } = self;
         match context.draw_fault("client.cancel", parameters.cancel_probability) {
             true => ClientTimeout::Cancel(context.draw_millis(0..=8)),

@@ -8,6 +8,7 @@ const SEED_COUNT: u64 = 2940;
 
 /// Events that the seeds must produce, besides every counter of the cache and the compute.
 const EXPECTED_EVENTS: &str = "
+    affinity.disagreement affinity.failover affinity.moved_step affinity.recovery
     client.cancel client.concurrent_resend client.late_resend client.retry client.reused_id
     commit.conflict commit.discard commit.ok commit.overloaded commit.pipeline commit.read_only
     copy.absent copy.failed copy.exact copy.old copy.too_new copy.wrong_page copy.records copy.lost

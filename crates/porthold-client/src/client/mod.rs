@@ -4,6 +4,8 @@
 //! the batches, delivers the replies and enforces every deadline. Retries run in the caller's future,
 //! so dropping that future ends them.
 
+mod affinity;
+mod attempt;
 mod backoff;
 mod call;
 mod commit;
@@ -95,6 +97,8 @@ pub struct ClientStatistics {
     pub batch_count: u64,
     /// Attempts that followed a failed one.
     pub retry_count: u64,
+    /// Reads that were sent to a further replica because their owner had stalled.
+    pub hedge_count: u64,
     /// Replies that no call waited for: late ones, duplicates, and those of cancelled calls.
     pub discarded_reply_count: u64,
 }

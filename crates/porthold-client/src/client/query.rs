@@ -5,17 +5,17 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
 use porthold_protocol::resp::{RespBuffer, SliceSpan};
-use tokio::time::timeout_at;
+use tokio::time::{Instant, timeout_at};
 
-use super::call::{Route, compute_timeout_ms, describe_no_reply};
+use super::affinity::Outcome;
+use super::attempt::{Attempt, Read};
+use super::call::{Route, describe_no_reply};
 use super::link::REPLY_GRACE;
 use super::state::Response;
 use super::{Client, compute_deadline};
 
 /// The most slices that a port reads in one request.
 const MAX_SLICES: usize = 4096;
-/// An estimate of a slice's length in a request.
-const ENCODED_SLICE_BYTES: usize = 40;
 const SPAN_BYTES: usize = size_of::<u128>();
 
 /// The highest LSN that one user has seen. Its queries see its earlier commits and queries, on any replica.
@@ -151,10 +151,18 @@ impl std::fmt::Debug for Pages {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Position {
+pub(super) enum Position {
     Session,
     Latest,
     At(Lsn),
+}
+
+/// How a query's replica is chosen.
+#[derive(Clone, Copy, Debug)]
+enum Routing {
+    LeastLoaded,
+    Key(PageId),
+    EachStep,
 }
 
 /// A sequence of reads at one LSN, which the first read chooses. It holds nothing on the cluster, and
@@ -165,6 +173,7 @@ pub struct Query<'a> {
     client: &'a Client,
     session: &'a Session,
     position: Position,
+    routing: Routing,
     deadline: Option<Deadline>,
     /// The node that answered the last read, and so has replayed the query's LSN.
     node_index: Option<usize>,
@@ -177,6 +186,7 @@ impl Client {
             client: self,
             session,
             position: Position::Session,
+            routing: Routing::LeastLoaded,
             deadline: None,
             node_index: None,
         }
@@ -200,6 +210,25 @@ impl Query<'_> {
         Self { node_index: Some(node_index), ..self }
     }
 
+    /// Sends the query to the replica that owns the page `key`, so that each replica caches only its
+    /// part of the data. Give queries that read the same pages the same key, such as an account's
+    /// first page. The key need not be read, and affects speed only. See `docs/fleet-cache.md`.
+    pub fn with_key(self, key: PageId) -> Self {
+        Self { routing: Routing::Key(key), ..self }
+    }
+
+    /// Sends each read to the replica that owns its first page, still at the query's one LSN. It
+    /// replaces [`Self::with_key`] and [`Self::prefer_node`].
+    pub fn route_each_step(self) -> Self {
+        Self { routing: Routing::EachStep, ..self }
+    }
+
+    /// Returns the index in [`Client::list_nodes`] of the node that answered the last read, or before
+    /// the first the argument of [`Self::prefer_node`].
+    pub fn get_node_index(&self) -> Option<usize> {
+        self.node_index
+    }
+
     /// Sets when further reads fail. The default is the client's `timeout` after the first read starts.
     pub fn set_deadline(&mut self, deadline: Deadline) {
         self.deadline = Some(deadline);
@@ -221,7 +250,7 @@ impl Query<'_> {
     }
 
     /// As [`Self::read`], and calls `trace_attempt` before each attempt is sent, with the index of its
-    /// node in [`Client::list_nodes`].
+    /// node in [`Client::list_nodes`]. The attempts of a read that is routed by a page may overlap.
     ///
     /// # Errors
     ///
@@ -229,7 +258,7 @@ impl Query<'_> {
     pub async fn read_traced(
         &mut self,
         slices: &[Slice],
-        mut trace_attempt: impl FnMut(usize),
+        trace_attempt: impl FnMut(usize),
     ) -> Result<Pages> {
         if !(1..=MAX_SLICES).contains(&slices.len()) {
             let text = format!("slice_count={} is not in 1 to {MAX_SLICES}", slices.len());
@@ -240,88 +269,93 @@ impl Query<'_> {
             *self.deadline.get_or_insert_with(|| compute_deadline(shared.options.timeout));
         // The node's own `TIMEOUT` names the cause, so it must arrive by `query_deadline`.
         let deadline = query_deadline - REPLY_GRACE.min((query_deadline - Deadline::now()) / 4);
-        let (mut failed_index, mut failure_count) = (None, 0);
+        let mut read = Read {
+            session: self.session,
+            position: self.position,
+            slices,
+            deadline,
+            trace_attempt,
+        };
+        let page = self.get_routing_page(slices);
+        let mut is_routed = false;
+        let mut preferred_index = self.node_index;
+        if let Some(page) = page
+            && !self.stays_on_node()
+        {
+            is_routed = true;
+            preferred_index = shared.choose_replica(page, self.node_index);
+        }
+        let mut failed_index = None;
+        let mut failure_count = 0;
         loop {
-            let route = Route::Any { preferred_index: self.node_index, failed_index };
+            let route = Route::Any { preferred_index, failed_index };
             let reservation =
-                shared.reserve_node(route, slices.len() * ENCODED_SLICE_BYTES, deadline).await?;
-            let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
-            trace_attempt(node_index);
-            let (position, token) = (self.position, self.session.get_token());
-            // `MIN` checks the token itself, and a read at or below the token cannot raise it.
-            let checked_token = match position {
-                Position::Session => Lsn(0),
-                Position::At(lsn) if lsn <= token => Lsn(0),
-                _ => token,
+                shared.reserve_node(route, read.estimate_request_bytes(), deadline).await?;
+            let attempt = read.send_attempt(reservation)?;
+            let sent_at = page.map(|_| Instant::now());
+            let Outcome { node_index, token, response } = match page.zip(sent_at) {
+                Some((page, sent_at)) => {
+                    shared
+                        .wait_with_hedging(&mut read, page, attempt, sent_at, query_deadline)
+                        .await
+                }
+                None => {
+                    let Attempt { node_index, token, response } = attempt;
+                    let response = timeout_at(query_deadline, response).await.map_err(|_| {
+                        describe_no_reply(shared.state.lock().endpoints.get_name(node_index))
+                    })?;
+                    Outcome { node_index, token, response }
+                }
             };
-            let word_count = 5 - usize::from(matches!(position, Position::Latest))
-                + count_token_words(checked_token)
-                + 3 * slices.len();
-            let response = reservation.send_command(deadline, word_count, |output| {
-                encode_read(output, position, token, checked_token, timeout_ms, slices);
-            });
-            let response = timeout_at(query_deadline, response).await.map_err(|_| {
-                describe_no_reply(shared.state.lock().endpoints.get_name(node_index))
-            })?;
             let error = match response {
                 Response::Pages(pages) => {
-                    check_pages(&pages, position, token, slices)?;
+                    read.check_pages(&pages, token)?;
+                    // A later step on the same node shows nothing new, and is never refused for load.
+                    let is_later_step = matches!(self.position, Position::At(_))
+                        && self.node_index == Some(node_index);
+                    if let Some(sent_at) = sent_at.filter(|_| is_routed || !is_later_step) {
+                        shared.record_answer(node_index, self.position, pages.lsn, sent_at);
+                    }
                     self.session.advance_token(pages.lsn);
-                    (self.position, self.node_index) = (Position::At(pages.lsn), Some(node_index));
+                    self.position = Position::At(pages.lsn);
+                    self.node_index = Some(node_index);
                     return Ok(pages);
                 }
                 Response::Refused(error) | Response::Lost(error) => error,
                 _ => return Err(Error::Corrupt("the reply to a read has no slices".into())),
             };
-            (failed_index, failure_count) = (Some(node_index), failure_count + 1);
+            failed_index = Some(node_index);
+            failure_count += 1;
+            if let Some(page) = page {
+                let successor = shared.choose_successor(page, node_index, &error);
+                preferred_index = successor.map(|it| it.index);
+                // This move needs no budget. The owner is now bypassed, so few reads make it.
+                if matches!(error, Error::Overloaded { .. })
+                    && failure_count == 1
+                    && successor.is_some_and(|it| !it.is_bypassed)
+                {
+                    shared.state.lock().statistics.retry_count += 1;
+                    continue;
+                }
+            }
             if !shared.wait_to_retry(&error, failure_count, deadline).await {
                 return Err(error);
             }
         }
     }
-}
 
-fn encode_read(
-    output: &mut Vec<u8>,
-    position: Position,
-    token: Lsn,
-    checked_token: Lsn,
-    timeout_ms: u64,
-    slices: &[Slice],
-) {
-    output.extend_from_slice(b"$9\r\nPAGE.READ\r\n");
-    match position {
-        Position::Latest => output.extend_from_slice(b"$6\r\nLATEST\r\n"),
-        Position::Session => {
-            output.extend_from_slice(b"$3\r\nMIN\r\n");
-            output.put_bulk_number(token.0);
-        }
-        Position::At(lsn) => {
-            output.extend_from_slice(b"$2\r\nAT\r\n");
-            output.put_bulk_number(lsn.0);
+    /// Returns the page whose owner should get a read of `slices`.
+    fn get_routing_page(&self, slices: &[Slice]) -> Option<PageId> {
+        match self.routing {
+            Routing::LeastLoaded => None,
+            Routing::Key(key) => Some(key),
+            Routing::EachStep => Some(slices[0].page),
         }
     }
-    put_token(output, checked_token);
-    output.extend_from_slice(b"$7\r\nTIMEOUT\r\n");
-    output.put_bulk_number(timeout_ms);
-    for slice in slices {
-        output.put_bulk_number(slice.page.0);
-        output.put_bulk_number(slice.offset);
-        output.put_bulk_number(slice.length);
-    }
-}
 
-fn check_pages(pages: &Pages, position: Position, token: Lsn, slices: &[Slice]) -> Result<()> {
-    let lsn = pages.lsn;
-    let defect = match position {
-        Position::At(expected_lsn) if lsn != expected_lsn => {
-            format!("a read at lsn={expected_lsn} returned lsn={lsn}")
-        }
-        Position::Session if lsn < token => format!("a read with token={token} returned lsn={lsn}"),
-        _ if pages.iter().map(|it| it.bytes.len()).eq(slices.iter().map(|it| it.length)) => {
-            return Ok(());
-        }
-        _ => format!("a reply does not match the lengths of the {} requested slices", slices.len()),
-    };
-    Err(Error::Corrupt(defect))
+    /// Returns whether the next read goes to `node_index`, whatever its page.
+    fn stays_on_node(&self) -> bool {
+        !matches!(self.routing, Routing::EachStep)
+            && self.node_index.is_some_and(|index| self.client.shared.is_node_usable(index))
+    }
 }

@@ -7,6 +7,7 @@ use std::task::Waker;
 use parking_lot::Mutex;
 use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_routing::EndpointSet;
+use porthold_routing::ownership::AffinityRouter;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
@@ -35,6 +36,8 @@ pub(super) struct Shared {
 pub(super) struct State {
     /// Has the same indexes as `nodes`.
     pub endpoints: EndpointSet,
+    /// Has the same indexes as `nodes`.
+    pub affinity: AffinityRouter,
     pub nodes: Vec<Node>,
     /// The only database that is used: the cluster file's, or that of the first node to answer.
     pub database: Option<DatabaseIdentity>,
@@ -112,6 +115,7 @@ impl Shared {
     pub fn new(database: Option<DatabaseIdentity>, options: ClientOptions) -> Self {
         let state = State {
             endpoints: EndpointSet::new([""; 0], rand::random()),
+            affinity: AffinityRouter::new(rand::random()),
             nodes: Vec::new(),
             database,
             primary_index: None,
@@ -143,6 +147,7 @@ impl Shared {
         is_initial: bool,
     ) -> usize {
         let index = state.endpoints.add_endpoint(&identity.name);
+        state.affinity.add_replica(&identity.name);
         state.nodes.push(Node {
             identity,
             listed_addresses: Vec::new(),
