@@ -3,9 +3,9 @@
 # SKEW is the exponent of the keys' power-law popularity, and must not be 1.
 set -eu
 case "${1:-}" in
-  dependent-misses | read-after-commit | commit-bursts | wide-commits) ;;
+  dependent-misses | read-after-commit | commit-bursts | wide-commits | scattered-steps) ;;
   *)
-    echo "usage: $0 dependent-misses|read-after-commit|commit-bursts|wide-commits [SEED [SKEW]]" >&2
+    echo "usage: $0 dependent-misses|read-after-commit|commit-bursts|wide-commits|scattered-steps [SEED [SKEW]]" >&2
     exit 2
     ;;
 esac
@@ -14,6 +14,8 @@ function draw_uniform(count) { return int(rand() * count) }
 function draw_rank(count) { return int((1 + rand() * (count ^ (1 - skew) - 1)) ^ (1 / (1 - skew))) }
 function draw_popular_page() { return 1000000 + 20 * ((draw_rank(9000000) * 7919 + seed) % 9000001) }
 function draw_cold_page() { return 200000000 + draw_uniform(150000000) }
+# 92,000 pages in different extents, of which 200 are replaced each second.
+function draw_drifting_page() { return 1000000 + 97 * (((int(time_us / 5000) + draw_uniform(92000)) * 7919 + seed) % 3000017) }
 function print_row(session, node, op, pages) { printf "%d,%d,%s,%s,%s\n", time_us, session, node, op, pages }
 function print_payment(session, payee) { print_row(session, "primary", "commit", payee " " draw_cold_page()) }
 BEGIN {
@@ -36,6 +38,14 @@ BEGIN {
       if (rate == 5000) print_payment(session, draw_popular_page())
       else print_row(session, "primary", "commit", (first_page + draw_rank(1000)) " " (first_page + 1000 + draw_rank(1000)))
       if (rand() < 2000 / rate) print_row(200000 + session, "replica-0", "query", draw_rank(10000) ";" draw_popular_page())
+    } else if (name == "scattered-steps") {
+      rate = 46000
+      if (rand() < 30 / 46) print_payment(session, draw_drifting_page())
+      else {
+        pages = draw_drifting_page()
+        for (count = 4 + draw_uniform(8); count > 0; count--) pages = pages ";" draw_drifting_page()
+        print_row(session, "replica-" draw_uniform(8), "query", pages)
+      }
     } else {
       rate = 20000
       if (rand() < 0.02) {

@@ -6,13 +6,16 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use porthold_client::{
-    Client, ClientOptions, Deadline, Error, NodeAddress, PageId, Pages, Session, Slice,
+    Client, ClientOptions, Deadline, Error, NodeAddress, PageId, Pages, Query, Session, Slice,
 };
+use rand::Rng;
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::task::{spawn_local, unconstrained};
 
 use super::LoadState;
 use super::connections::OperationKey;
+use super::queries::FirstStep;
 use super::session_pool::SessionPool;
 use super::worker::Worker;
 use crate::history::Failure;
@@ -20,13 +23,35 @@ use crate::protocol::{build_commit, classify_error, compute_slice_length};
 use crate::request::Target;
 use crate::scenario::ReadPosition;
 
-/// One load thread's client.
-pub(super) struct Library {
-    pub client: Client,
-    state: Arc<LoadState>,
-    worker: Weak<RefCell<Worker>>,
+/// A client of some of the computes.
+struct Membership {
+    client: Client,
     /// The compute index of each of the client's nodes, in ascending order.
     compute_indexes: Vec<usize>,
+}
+
+impl Membership {
+    fn new(state: &LoadState, compute_indexes: Vec<usize>) -> Self {
+        let nodes = (compute_indexes.iter().map(|&index| &state.computes[index]))
+            .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
+        let options = ClientOptions {
+            credentials: state.credentials.clone(),
+            discovers_nodes: false,
+            max_batch_delay: state.workload.max_batch_delay,
+            ..ClientOptions::default()
+        };
+        Self { client: Client::with_nodes(nodes, options), compute_indexes }
+    }
+}
+
+/// One load thread's clients.
+pub(super) struct Library {
+    /// Has every compute that the thread uses.
+    full: Membership,
+    /// Has every other one of those, for `partial_membership_share`.
+    partial: Option<Membership>,
+    state: Arc<LoadState>,
+    worker: Weak<RefCell<Worker>>,
     sessions: RefCell<SessionPool>,
 }
 
@@ -41,21 +66,54 @@ impl Library {
         let compute_indexes = Vec::from_iter((0..compute_count).filter(|&index| {
             connection_counts[index..].iter().step_by(compute_count).any(|&count| count > 0)
         }));
-        let nodes = (compute_indexes.iter().map(|&index| &state.computes[index]))
-            .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
-        let options = ClientOptions {
-            credentials: state.credentials.clone(),
-            discovers_nodes: false,
-            max_batch_delay: state.workload.max_batch_delay,
-            ..ClientOptions::default()
-        };
+        let mut partial = None;
+        if state.workload.partial_membership_share > 0.0 {
+            let indexes = compute_indexes.iter().rev().step_by(2).rev().copied().collect();
+            partial = Some(Membership::new(&state, indexes));
+        }
+        let full = Membership::new(&state, compute_indexes);
         let sessions = RefCell::new(SessionPool::new(&connection_counts[compute_count..]));
-        let client = Client::with_nodes(nodes, options);
-        Self { client, state, worker, compute_indexes, sessions }
+        Self { full, partial, state, worker, sessions }
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.full.client
     }
 
     pub fn is_fully_connected(&self) -> bool {
-        self.client.list_nodes().iter().all(|node| node.is_ready)
+        let mut memberships = [&self.full].into_iter().chain(&self.partial);
+        memberships.all(|it| it.client.list_nodes().iter().all(|node| node.is_ready))
+    }
+
+    /// Starts query `key` in `session`, and returns it with the compute indexes of its client's nodes.
+    fn start_query<'a>(
+        &'a self,
+        worker: &mut Worker,
+        key: usize,
+        session: &'a Session,
+    ) -> (Query<'a>, &'a [usize]) {
+        let workload = &self.state.workload;
+        let request = &worker.queries[key];
+        let is_routed = workload.is_routed_by_page() && !request.is_for_writer;
+        let membership = match &self.partial {
+            Some(it) if is_routed && worker.rng.random_bool(workload.partial_membership_share) => {
+                it
+            }
+            _ => &self.full,
+        };
+        let mut query = membership.client.start_query(session);
+        if !is_routed {
+            let node_index = membership.compute_indexes.binary_search(&request.get_target_index());
+            query = query.prefer_node(node_index.expect("the client has every target"));
+        } else if workload.route_each_step {
+            query = query.route_each_step();
+        } else if let Some(page) = request.find_key() {
+            query = query.with_key(PageId(page));
+        }
+        if workload.position == ReadPosition::Latest {
+            query = query.at_latest();
+        }
+        (query, &membership.compute_indexes)
     }
 
     fn update_worker<T>(&self, update: impl FnOnce(&mut Worker) -> T) -> T {
@@ -100,33 +158,39 @@ impl Library {
         slices: &mut Vec<Slice>,
     ) -> Option<Result<(), Failure>> {
         let session = self.update_worker(|worker| worker.load_session(session_index));
-        let node_index = self.compute_indexes.binary_search(&target_index);
-        let mut query = self.client.start_query(&session);
-        query = query.prefer_node(node_index.expect("the client has every target"));
-        if self.state.workload.position == ReadPosition::Latest {
-            query = query.at_latest();
-        }
-        let (mut compute_index, mut is_first_step) = (target_index, true);
+        let (mut query, compute_indexes) =
+            self.update_worker(|worker| self.start_query(worker, key, &session));
+        let mut is_first_step = true;
+        // Attempts may overlap, so the last one need not be the one that is answered.
+        let mut first_steps = SmallVec::<[FirstStep; 2]>::new();
         while let Some(step) = self.update_worker(|worker| worker.plan_step(self, key, slices)) {
             if let Some(wait_end) = step.wait_end {
                 wait_end.await.ok()?;
             }
             query.set_deadline(self.to_deadline(step.deadline_us));
             let read = query.read_traced(slices, |node_index| {
-                compute_index = self.compute_indexes[node_index];
                 if is_first_step {
                     let now_us = self.state.clock.get_real_us();
                     self.update_worker(|worker| {
                         // Another call of the session may have ended since the last attempt.
                         session.advance_token(worker.sessions[session_index].library_token);
-                        worker.record_first_step(key, compute_index, now_us);
+                        worker.record_first_step(key, compute_indexes[node_index], now_us);
+                        first_steps.push(worker.queries[key].get_first_step());
                     });
                 }
             });
             let result = read.await;
+            let compute_index =
+                query.get_node_index().map_or(target_index, |it| compute_indexes[it]);
             let recorded = self.update_worker(|worker| {
                 if std::mem::take(&mut is_first_step) {
                     worker.store_session(session_index, &session);
+                    let is_answered = |it: &&FirstStep| {
+                        result.is_ok() && usize::from(it.compute_index) == compute_index
+                    };
+                    if let Some(&attempt) = first_steps.iter().rfind(is_answered) {
+                        worker.queries[key].set_first_step(attempt);
+                    }
                 }
                 worker.record_pages(key, compute_index, result)
             });
@@ -158,8 +222,8 @@ impl Worker {
     pub(super) fn request_session(&mut self, library: &Rc<Library>, key: usize, now_us: u64) {
         let query = &mut self.queries[key];
         if query.target == Target::Writer {
-            let node_index = library.client.get_primary_index().unwrap_or(0);
-            query.target = Target::Compute(library.compute_indexes[node_index] as u16);
+            let node_index = library.get_client().get_primary_index().unwrap_or(0);
+            query.target = Target::Compute(library.full.compute_indexes[node_index] as u16);
         }
         let target_index = query.get_target_index();
         library.sessions.borrow_mut().push_query(target_index, key);
@@ -250,7 +314,7 @@ impl Worker {
         let session = self.load_session(session_index);
         spawn_local(async move {
             let deadline = library.to_deadline(deadline_us);
-            let result = library.client.commit_until(&session, &mut commit, deadline).await;
+            let result = library.get_client().commit_until(&session, &mut commit, deadline).await;
             let now_us = library.state.clock.get_real_us();
             library.update_worker(|worker| worker.store_session(session_index, &session));
             library.update_worker(|worker| match result {

@@ -110,8 +110,10 @@ impl LoadPlan {
         let computes = list_computes(config);
         let replicas: Vec<_> =
             (0..computes.len()).filter(|&index| computes[index].role == Role::Replica).collect();
-        // Machines take whole replicas if those divide evenly. A trace's sessions may go anywhere.
-        let is_split_by_replica = trace.is_none() && replicas.len().is_multiple_of(share.count);
+        // Machines take whole replicas if those divide evenly, unless a query may go to any.
+        let is_split_by_replica = trace.is_none()
+            && !workload.is_routed_by_page()
+            && replicas.len().is_multiple_of(share.count);
         let is_own = |&(position, _): &(usize, _)| {
             !is_split_by_replica || position % share.count == share.index
         };

@@ -22,6 +22,8 @@ pub(super) struct Query {
     record: QueryRecord,
     pub session_index: usize,
     pub target: Target,
+    /// Whether the request named the writer, which no routing by page overrides.
+    pub is_for_writer: bool,
     /// The items not yet requested, in reverse order.
     pub items: SmallVec<[Item; 8]>,
     /// The slices of `record` from this index on belong to the current read.
@@ -33,6 +35,14 @@ pub(super) struct Query {
     retry_count: u32,
     /// Set while a query of the client library waits between two steps.
     pub wait_end: Option<oneshot::Sender<usize>>,
+}
+
+/// What the checker needs to know of one attempt of a query's first step.
+#[derive(Clone, Copy)]
+pub(super) struct FirstStep {
+    pub compute_index: u16,
+    sent_us: u64,
+    bounds: LowerBounds,
 }
 
 impl Query {
@@ -61,6 +71,7 @@ impl Query {
             record,
             session_index: request.session_index as usize,
             target,
+            is_for_writer: target == Target::Writer,
             items: request.items,
             answered_count: 0,
             origin_us: due_us,
@@ -74,6 +85,30 @@ impl Query {
     pub fn get_target_index(&self) -> usize {
         let Target::Compute(index) = self.target else { panic!("the target is the writer") };
         index.into()
+    }
+
+    /// Returns the query's key for `affinity`: the first page of its last step. For `payments` that is
+    /// the account's first page. It must be called before the first read.
+    pub fn find_key(&self) -> Option<u64> {
+        let mut key = None;
+        for item in self.items.iter().skip_while(|item| matches!(item, Item::EndStep { .. })) {
+            let Item::Pages { first, .. } = *item else { break };
+            key = Some(first);
+        }
+        key
+    }
+
+    /// Returns the last attempt of the first step that was recorded.
+    pub fn get_first_step(&self) -> FirstStep {
+        let QueryRecord { compute_index, sent_us, bounds, .. } = self.record;
+        FirstStep { compute_index, sent_us, bounds }
+    }
+
+    /// Records `attempt` as the one that was answered.
+    pub fn set_first_step(&mut self, attempt: FirstStep) {
+        self.record.compute_index = attempt.compute_index;
+        self.record.sent_us = attempt.sent_us;
+        self.record.bounds = attempt.bounds;
     }
 
     /// Returns the slices of the current read.

@@ -140,7 +140,7 @@ pub(super) fn run_worker(
         }
         worker.borrow_mut().abandon_commits();
         if let Some(library) = &worker.borrow().library {
-            state.client_nodes.lock().extend(library.client.list_nodes());
+            state.client_nodes.lock().extend(library.get_client().list_nodes());
         }
         Ok(())
     })

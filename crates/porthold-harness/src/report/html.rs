@@ -56,7 +56,7 @@ impl Report {
             (format!("{:.0}", self.commits.per_second), "commits/s"),
             (format!("{:.2}", self.commits.p99_ms), "commit p99, ms"),
             (format!("{:.2}", self.queries.snapshot_age_p99_ms), "snapshot age p99, ms"),
-            (format!("{:.2}", self.cache.fetches_per_query), "fetches a query"),
+            (format!("{:.3}", self.cache.fetches_per_query), "fetches a query"),
         ];
         html! { .figures { @for (value, label) in figures { div { b { (value) } (label) } } } }
     }

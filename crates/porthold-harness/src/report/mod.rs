@@ -58,6 +58,7 @@ pub struct Report {
     pub queries: Queries,
     pub commits: Commits,
     pub cache: Cache,
+    pub replica_load: ReplicaLoad,
     pub cpu: Cpu,
     /// Missing if no delay was injected.
     pub fetch_delay: Option<FetchDelay>,
@@ -133,6 +134,15 @@ pub struct Cache {
     /// The share of the replicas' fetches that were also sent to a second page node.
     pub hedged_share: f64,
     pub max_rss_bytes: u64,
+}
+
+/// How the measured reads were divided among the replicas, by the nodes' own counters.
+#[derive(Debug, Serialize)]
+pub struct ReplicaLoad {
+    /// By node.
+    pub shares: BTreeMap<String, f64>,
+    /// The busiest replica's reads, as a multiple of the mean.
+    pub max_to_mean: f64,
 }
 
 #[derive(Debug, Serialize)]

@@ -11,12 +11,12 @@ use super::resources::{
 };
 use super::stalls::find_stalls;
 use super::{
-    Cache, Commits, Generator, Interval, Queries, Report, Restart, RunResults, Second,
+    Cache, Commits, Generator, Interval, Queries, ReplicaLoad, Report, Restart, RunResults, Second,
     compute_ratio,
 };
 use crate::check::{COMMIT_LIMIT_US, FRESH_AGE_US, Group, Statistics, Violations};
 use crate::load::list_computes;
-use crate::metrics::Counters;
+use crate::metrics::{Counters, Metrics};
 use crate::read_back::ReadBack;
 use crate::recovery::measure_recovery;
 use crate::run::Observations;
@@ -88,6 +88,7 @@ impl Report {
                 ),
                 max_rss_bytes: observations.metrics.replica_max_rss_bytes,
             },
+            replica_load: summarize_replica_load(&observations.metrics),
             cpu: summarize_cpu(&observations, queries.measured.scheduled),
             fetch_delay,
             overhead,
@@ -207,6 +208,23 @@ fn summarize_queries(
             .map(|(&index, tally)| (computes[usize::from(index)].name.clone(), tally.clone()))
             .collect(),
     }
+}
+
+fn summarize_replica_load(metrics: &Metrics) -> ReplicaLoad {
+    let count_reads = |roles| {
+        get_counter(roles, Role::Replica, "port_immediate_reads_total")
+            + get_counter(roles, Role::Replica, "port_deferred_reads_total")
+    };
+    let total_count = count_reads(&metrics.roles);
+    let mut shares = BTreeMap::new();
+    for (name, node) in &metrics.nodes {
+        if node.role_counters.contains_key(&Role::Replica.to_string()) {
+            let share = compute_ratio(count_reads(&node.role_counters), total_count);
+            shares.insert(name.clone(), share);
+        }
+    }
+    let max_to_mean = shares.values().copied().fold(0.0, f64::max) * shares.len() as f64;
+    ReplicaLoad { shares, max_to_mean }
 }
 
 fn summarize_commits(statistics: &Statistics, measured_s: f64) -> Commits {

@@ -118,12 +118,19 @@ impl Report {
             )?;
         }
         let text = format!(
-            "miss ratio {:.2}%, {:.2} fetches a query, peak resident size {}",
+            "miss ratio {:.2}%, {:.3} fetches a query, peak resident size {}",
             100.0 * cache.miss_ratio,
             cache.fetches_per_query,
             ByteSize(cache.max_rss_bytes)
         );
         write_row(formatter, "cache", text)?;
+        if self.replica_load.shares.len() > 1 {
+            let text = format!(
+                "the busiest replica has {:.2} times the mean number of reads",
+                self.replica_load.max_to_mean
+            );
+            write_row(formatter, "load", text)?;
+        }
         let mut text = format!("{:.2}% hedged", 100.0 * cache.hedged_share);
         if let Some(FetchDelay { p1_ms, p50_ms, p99_ms }) = self.fetch_delay {
             text += &format!(

@@ -1,18 +1,20 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 13] = [
+pub const SCENARIOS: [(&str, &str); 15] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-stored", include_str!("../../scenarios/payments-stored.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
     ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
     ("soak", include_str!("../../scenarios/soak.toml")),
     ("four-replicas", include_str!("../../scenarios/four-replicas.toml")),
+    ("fleet-cache", include_str!("../../scenarios/fleet-cache.toml")),
     ("mass-restart", include_str!("../../scenarios/mass-restart.toml")),
     ("warm-restart", include_str!("../../scenarios/warm-restart.toml")),
     ("prewarm", include_str!("../../scenarios/prewarm.toml")),
     ("paused-page-copy", include_str!("../../scenarios/paused-page-copy.toml")),
     ("overload", include_str!("../../scenarios/overload.toml")),
     ("chaos", include_str!("../../scenarios/chaos.toml")),
+    ("chaos-affinity", include_str!("../../scenarios/chaos-affinity.toml")),
     ("chaos-relays", include_str!("../../scenarios/chaos-relays.toml")),
 ];
 

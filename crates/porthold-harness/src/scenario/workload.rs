@@ -26,6 +26,13 @@ pub struct Workload {
     /// For `client`, the option of that name.
     #[serde(with = "serde_duration")]
     pub max_batch_delay: Duration,
+    /// For `client`, gives each query the first page of its last step as its key, instead of a node.
+    pub affinity: bool,
+    /// For `client`, sends each step of a query to the owner of its first page, instead of a node.
+    pub route_each_step: bool,
+    /// With either of those, the share of queries that use a second client, which knows only every
+    /// other compute.
+    pub partial_membership_share: f64,
     /// Replaces `connections` for commits: the exact number over all shares and load threads.
     pub primary_connections: Option<u16>,
     /// Holds commits until the next multiple of this, so that they share packets. It is off because
@@ -78,6 +85,9 @@ impl Default for Workload {
             connections: 512,
             shared_connections: false,
             max_batch_delay: ClientOptions::default().max_batch_delay,
+            affinity: false,
+            route_each_step: false,
+            partial_membership_share: 0.0,
             primary_connections: None,
             commit_batch_interval: Duration::ZERO,
             warmup: Duration::ZERO,
@@ -199,6 +209,7 @@ impl Workload {
             self.primary_connections.is_none() || self.interface == Interface::Resp,
             "primary_connections applies only to interface = \"resp\""
         );
+        self.validate_routing()?;
         let durations = [
             ("warmup", self.warmup),
             ("duration", self.duration.unwrap_or_default()),
@@ -221,6 +232,36 @@ impl Workload {
             }
         }
         Ok(())
+    }
+
+    fn validate_routing(&self) -> Result<()> {
+        for (key, is_set) in
+            [("affinity", self.affinity), ("route_each_step", self.route_each_step)]
+        {
+            ensure!(
+                !is_set || self.interface == Interface::Client,
+                "{key} applies only to interface = \"client\""
+            );
+        }
+        ensure!(
+            !(self.affinity && self.route_each_step),
+            "[workload] has both affinity and route_each_step; set only one"
+        );
+        let share = self.partial_membership_share;
+        ensure!(
+            (0.0..=1.0).contains(&share),
+            "partial_membership_share = {share} is not in 0 to 1"
+        );
+        ensure!(
+            share == 0.0 || self.is_routed_by_page(),
+            "partial_membership_share needs affinity = true or route_each_step = true"
+        );
+        Ok(())
+    }
+
+    /// Returns whether the client library chooses the replicas, so that a query may go to any.
+    pub fn is_routed_by_page(&self) -> bool {
+        self.affinity || self.route_each_step
     }
 
     /// Returns when the generator stops.
