@@ -4,21 +4,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_compute::{Compute, Operation, Transaction};
-use porthold_core::{Error, Lsn, PageRange, Result};
+use porthold_core::{Deadline, Error, Lsn, PageRange, Result};
 use porthold_protocol::resp::Arguments;
 
-use crate::arguments::{
-    DEFAULT_TIMEOUT, Keyword, TypedArguments, check_limit, reject_argument, set_option,
-};
+use crate::arguments::{Keyword, TypedArguments, check_limit, reject_argument, set_option};
 use crate::limits::{MAX_ID_BYTES, MAX_OPERATIONS};
 
-/// Returns the transaction, its timeout, and its `SESSION` token or 0. `admit_commit` gets the timeout
-/// before any operation is parsed, so that a refusal is cheap.
+/// Returns the transaction, its deadline, and its `SESSION` token or 0. `admit_commit` turns any `TIMEOUT`
+/// into the deadline before any operation is parsed, so that a refusal is cheap.
 pub(crate) fn parse_commit(
     mut arguments: Arguments<'_>,
     page_count: u64,
-    admit_commit: impl FnOnce(Duration) -> Result<()>,
-) -> Result<(Transaction, Duration, Lsn)> {
+    admit_commit: impl FnOnce(Option<Duration>) -> Result<Deadline>,
+) -> Result<(Transaction, Deadline, Lsn)> {
     let id = arguments.take_bytes("id")?;
     check_limit("id_bytes", id.len() as u64, MAX_ID_BYTES as u64)?;
     let (mut since, mut timeout, mut token) = (None, None, None);
@@ -32,8 +30,7 @@ pub(crate) fn parse_commit(
         }
         word = arguments.take_bytes("operation")?;
     }
-    let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
-    admit_commit(timeout)?;
+    let deadline = admit_commit(timeout)?;
     let mut operations = Vec::with_capacity(arguments.len() / 4 + 1);
     loop {
         let operation = parse_operation(word, &mut arguments, page_count);
@@ -53,7 +50,7 @@ pub(crate) fn parse_commit(
         let id = id.escape_ascii();
         return Err(Error::Invalid(format!("the id starts with a reserved prefix: id='{id}'")));
     }
-    Ok((transaction, timeout, token.unwrap_or_default()))
+    Ok((transaction, deadline, token.unwrap_or_default()))
 }
 
 /// Returns the `result` of a commit, unless its LSN would raise `token` past a gap.

@@ -16,7 +16,7 @@ use crate::socket::Socket;
 
 /// The most input that one turn executes, which bounds how long it delays other connections.
 pub(crate) const RECEIVE_BYTES: usize = 32 << 10;
-/// The most tagged input that is buffered ahead of its execution. Left in the socket, most of it
+/// The most input of a backlog that is buffered ahead of its execution. Left in the socket, most of it
 /// would queue at the sender, where its wait cannot be measured.
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 /// A turn executes no further request once it has produced this much.
@@ -274,6 +274,10 @@ impl<'a> Connection<'a> {
         self.progress_bytes += length;
         self.unsent.bytes.extend_from_slice(&output[length..]);
         self.update_reservation();
+        // A wait for a client that does not read its replies is no backlog.
+        let is_waiting = self.may_have_request && self.unsent.is_empty();
+        let waiting_bytes = if is_waiting { self.input.as_slice().len() } else { 0 };
+        self.session.update_commit_backlog(waiting_bytes);
         let has_peer_closed = self.has_input_ended || self.socket.has_peer_closed();
         if has_peer_closed {
             self.socket.permit.release_slot();
@@ -309,7 +313,7 @@ impl<'a> Connection<'a> {
         Ok(true)
     }
 
-    /// Only tagged requests are charged for their wait behind the connection's earlier ones.
+    /// Only tagged requests have their wait behind the connection's earlier ones in their arrival.
     #[inline]
     fn record_arrival(&mut self, round_timer: &mut RoundTimer, now: Instant) {
         let mut time = now;
@@ -346,7 +350,10 @@ impl<'a> Connection<'a> {
     }
 
     fn can_read_ahead(&self) -> bool {
-        self.session.is_tagged()
+        // Running commits need the same memory, so many backlogs must not take it all.
+        let has_commit_backlog =
+            self.session.commit_backlog.is_some() && self.session.memory.has_spare_buffers();
+        (self.session.is_tagged() || has_commit_backlog)
             && self.socket.is_readable()
             && (self.phase == Phase::Open && self.is_established && !self.has_input_ended)
             && self.input.as_slice().len() < MAX_BACKLOG_BYTES

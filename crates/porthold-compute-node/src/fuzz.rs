@@ -1,5 +1,6 @@
 //! The entry point for fuzzing the request and command parsers.
 
+use porthold_core::Deadline;
 use porthold_core::Result;
 use porthold_protocol::resp::RequestParser;
 
@@ -37,7 +38,7 @@ pub(crate) fn split_requests(input: &[u8], chunk_length: usize) -> Vec<Result<Ve
                 let (_, name) = arguments.take_command().ok().flatten().unwrap_or_default();
                 let name = Keyword::new(name);
                 let _ = ReadRequest::default().parse(arguments.clone(), PAGE_COUNT);
-                let _ = parse_commit(arguments.clone(), PAGE_COUNT, |_| Ok(()));
+                let _ = parse_commit(arguments.clone(), PAGE_COUNT, |_| Ok(Deadline::now()));
                 let _ = ControlCommand::parse(name.as_bytes(), arguments);
                 start += length;
                 parser.reset();

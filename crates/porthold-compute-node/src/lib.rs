@@ -19,6 +19,7 @@ mod acceptor;
 mod arguments;
 mod balance;
 mod commit;
+mod commit_backlog;
 mod confirmation;
 mod connection;
 mod control;

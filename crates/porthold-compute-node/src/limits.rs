@@ -98,6 +98,11 @@ impl<'a> Reservation<'a> {
         self.shared_bytes == 0
     }
 
+    /// Returns whether under a quarter of the budget is in use.
+    pub(crate) fn is_budget_spare(&self) -> bool {
+        self.budget.get_used_bytes() < self.budget.capacity_bytes / 4
+    }
+
     /// Returns whether the connection may hold `total_bytes`, and reserves them if so.
     ///
     /// Up to the budget's `private_bytes`, it succeeds and touches no shared memory.

@@ -1,11 +1,27 @@
-# An untagged backlog is not shed
+# An untagged backlog was not shed
 
-A tester found it: after a pause of 3 s at 95% load, one connection's pipelined commits stayed over 2 s late. It is still open, and no fix was built.
+A tester found it: after a pause of 3 s at 95% load, one connection's pipelined commits stayed over 2 s late. On separate machines, 30% of the commits did so for 17 s.
 
-**Cause.** In an untagged pipeline of over 1,024 commits, each waits for the earlier ones, and its timeout starts afterwards.
+**Cause.** In an untagged pipeline of over 1,024 commits, each waited for the earlier ones, and its timeout started afterwards.
 
-**Why it stays.** A bulk load sends the same bytes at the same pace as that backlog, and `docs/protocol.md` promises that the depth of a connection's own
-pipeline refuses nothing. The node cannot shed one without the other. Telling them apart takes a signal from the client, and `TAG` is that signal:
-with it, the same load is timely again.
+**The difficulty.** A bulk load sends the same bytes at the same pace, and `redis-cli --pipe` does not resend. So the bug stayed open in 0.4.0.
 
-**Tests.** `tests/bugs/open/untagged_backlog_commits_late.py` shows the mechanism, and `tests/bugs/manual/untagged_backlog_persists.py` the whole case.
+**Fix.** A `TIMEOUT` now counts from the commit's arrival in the node, which reads up to 4 MiB ahead to see it. A commit without one is refused only if its
+backlog is served slowly: under about 4,000 commits in half a second. A bulk load on a healthy cluster is far faster, and any can ask for a long `TIMEOUT`.
+
+**What failed.** The test sends 10,000 commits over a link that takes 2,000 a second, and none may succeed after 3 s.
+
+| Rule for commits without a `TIMEOUT` | Result |
+|---|---|
+| The wait since arrival, for at most the last 4,096 commands | 1 of 4 runs failed. Refusals counted as service, so the backlog was shed in waves |
+| Only started commits count, and the node reads 16 MiB ahead | 2 of 8 failed. The guess that the read-ahead was the limit was wrong: the backlog took over 2 s to arrive, since TCP's acknowledgements queued behind the appends |
+| The duration of the backlog counts, and shedding lasts until 100 ms after the running commits | None of 12 failed. In 3 it began only after 1.75 s, because each gap in the input ended the backlog |
+| A backlog also lasts while 512 commits run | **Chosen.** None of 16 failed. The last success came by 1 s in 9 runs, and by 2.5 s in all |
+
+In the whole case, the median latency is back under 10 ms within 1 to 2 s, in three runs. On 0.4.0 it was still 2 s after 16 s.
+`redis-cli --pipe` loads 500,000 small commits with no error, as before.
+
+**Cost.** A bulk load without timeouts now gets `OVERLOADED` if the log stalls for 0.5 s, where it took 1 s. A backlog without timeouts that is served at over 8,000 commits a second is still not shed.
+
+**Tests.** `tests/bugs/fixed/untagged_backlog_commits_late.py`, and `sheds_commits_that_spend_half_of_their_timeout_behind_their_own_connection`.
+`tests/bugs/manual/untagged_backlog_persists.py` has the whole case. It measures the capacity with a backlog of its own, which now needs a long `TIMEOUT`.

@@ -12,11 +12,11 @@ from cluster import Cluster, ReplyError
 from overload_support import IS_CONTROL, create_payment
 
 
-def create_commit():
-    return create_payment(1)[:2] + ["WRITE", 1, 0, "x" * 1000]
+def create_commit(options):
+    return create_payment(1)[:2] + [*options, "WRITE", 1, 0, "x" * 1000]
 
 
-def run_load(connection, rate, seconds, backlog_seconds, is_tagged):
+def run_load(connection, rate, seconds, backlog_seconds, is_tagged, options=()):
     """Returns (send time, latency, success) for each commit. Times start at the first send."""
     origin, count, rows = time.monotonic(), int(rate * (seconds + backlog_seconds)), []
 
@@ -28,7 +28,7 @@ def run_load(connection, rate, seconds, backlog_seconds, is_tagged):
             time.sleep(max(0, origin + get_due_time(first) - time.monotonic()))
             connection.send_commands(
                 [
-                    ["TAG", index] * is_tagged + create_commit()
+                    ["TAG", index] * is_tagged + create_commit(options)
                     for index in range(first, min(count, first + 20))
                 ]
             )
@@ -61,7 +61,9 @@ with Cluster(
     nodes.create()
     for name in nodes.computes:
         nodes.network.set_egress_rate(name, 16_000)
-    rows = run_load(nodes.connect("primary", 60), 8000, 0, 1, False)
+    # A refused commit would count toward the capacity.
+    rows = run_load(nodes.connect("primary", 60), 8000, 0, 1, False, ["TIMEOUT", 60_000])
+    assert all(row[2] for row in rows)
     rate = 0.95 * 5000 / (rows[-1][1] - rows[-5001][1])
     nodes.signal_node("primary", signal.SIGSTOP)
     time.sleep(3)

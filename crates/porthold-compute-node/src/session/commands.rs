@@ -1,6 +1,6 @@
 //! Starts each class of command: answers it at once, or adds it to the running ones.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{FutureExt, TryFutureExt};
 use porthold_compute::Position;
@@ -17,7 +17,7 @@ use crate::control::ControlCommand;
 use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
 use crate::metrics::Counter;
 use crate::port::PortState;
-use crate::queue_delay::{COMMIT_DELAY_FACTOR, QUERY_DELAY_FACTOR};
+use crate::queue_delay::QUERY_DELAY_FACTOR;
 use crate::read::{ReadProgress, ReadRequest};
 
 /// An estimate of what a running commit holds for each argument, besides the argument's bytes. An
@@ -124,15 +124,14 @@ impl<'a> Session<'a> {
             return Ok(Admission::Deferred);
         }
         let compute = &self.port.compute;
-        let (transaction, timeout, token) =
-            parse_commit(arguments, compute.config().page_count, |timeout| {
-                self.admit_new_work(timeout, COMMIT_DELAY_FACTOR)
+        let (transaction, deadline, token) =
+            parse_commit(arguments, compute.config().page_count, |it| {
+                self.admit_commit(request_bytes, it)
             })?;
         // The sequencer checks an unconfirmed token, once it has found no outcome of the id.
         if !compute.is_token_unconfirmed(token) {
             compute.check_token(token)?;
         }
-        let deadline = self.get_arrival_time() + timeout;
         // A bulk load waits for its earlier commits instead of being refused for their queue. For
         // other clients the wait would only turn a refusal into a late reply.
         if self.is_deep_pipeline
@@ -141,6 +140,9 @@ impl<'a> Session<'a> {
             return Ok(Admission::Deferred);
         }
         self.counters.increment(Counter::Commits);
+        if let Some(backlog) = &mut self.commit_backlog {
+            backlog.record_start(request_bytes, Instant::now());
+        }
         let finish_commit =
             move |result| check_commit_token(compute, token, result).map(Outcome::Commit);
         if self.tag.is_some() {

@@ -29,6 +29,11 @@ impl<'a> SessionMemory<'a> {
         !self.reservation.is_empty()
     }
 
+    /// Returns whether the port's shared buffers are mostly free.
+    pub(crate) fn has_spare_buffers(&self) -> bool {
+        self.reservation.is_budget_spare()
+    }
+
     /// Returns whether the connection may hold `extra_bytes` more, and reserves them if so.
     #[inline]
     pub(crate) fn try_reserve(&mut self, extra_bytes: usize) -> bool {

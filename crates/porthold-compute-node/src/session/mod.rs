@@ -29,13 +29,14 @@ use porthold_protocol::resp::{Arguments, RespBuffer};
 
 use self::commands::execute_read;
 use self::memory::{COMMAND_OVERHEAD_BYTES, SessionMemory};
-use crate::arguments::TypedArguments;
+use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
+use crate::commit_backlog::CommitBacklog;
 use crate::confirmation::Confirmation;
 use crate::handshake::Handshake;
 use crate::limits::{MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS};
 use crate::metrics::{Counter, Counters};
 use crate::port::PortState;
-use crate::queue_delay::Arrival;
+use crate::queue_delay::{Arrival, COMMIT_DELAY_FACTOR};
 use crate::read::{ReadData, ReadRequest};
 
 /// The refusal of a command that a budget has no room for.
@@ -122,6 +123,8 @@ pub(crate) struct Session<'a> {
     tag: Option<u64>,
     /// Of this turn's untagged requests, and of its tagged ones.
     arrivals: [Arrival; 2],
+    /// Set while input waits behind untagged commits.
+    pub(crate) commit_backlog: Option<Box<CommitBacklog>>,
     /// Whether commits have waited at the limit of running ones since the input was last drained.
     pub(crate) is_deep_pipeline: bool,
     confirmation: Option<Confirmation>,
@@ -139,6 +142,7 @@ impl<'a> Session<'a> {
             running_class: Class::Other,
             tag: None,
             arrivals: [Arrival { time: Instant::now(), delay_seconds: 0.0 }; 2],
+            commit_backlog: None,
             is_deep_pipeline: false,
             confirmation: None,
             memory: SessionMemory::new(port),
@@ -161,6 +165,24 @@ impl<'a> Session<'a> {
     /// Returns whether the last command that started had a tag.
     pub(crate) fn is_tagged(&self) -> bool {
         self.running_class == Class::Tagged
+    }
+
+    /// Records the `waiting_bytes` of input that a turn has left for the node to get to.
+    #[inline]
+    pub(crate) fn update_commit_backlog(&mut self, waiting_bytes: usize) {
+        let is_idle = self.is_idle();
+        if self.running_class != Class::Commit {
+            self.commit_backlog = None;
+        } else if waiting_bytes > 0 || self.commit_backlog.is_some() {
+            let now = Instant::now();
+            let backlog = self.commit_backlog.get_or_insert_with(|| CommitBacklog::new(now).into());
+            backlog.record_input(waiting_bytes, now);
+            // The input of a backlog that waits at the sender arrives in bursts, with gaps between them.
+            let is_deep = waiting_bytes > 0 || self.ordered.len() >= MAX_RUNNING_COMMANDS / 2;
+            if !backlog.update_flush(is_idle, now) && !is_deep {
+                self.commit_backlog = None;
+            }
+        }
     }
 
     /// Returns whether no running command must be answered before a new one.
@@ -192,6 +214,25 @@ impl<'a> Session<'a> {
             return Err(WORKER_OVERLOADED);
         }
         Ok(())
+    }
+
+    /// Returns the deadline of a commit with the argument `timeout`, or refuses it. It is refused as by
+    /// [`Self::admit_new_work`], or if it has spent half of its timeout in its connection's backlog.
+    fn admit_commit(
+        &mut self,
+        request_bytes: usize,
+        timeout: Option<Duration>,
+    ) -> Result<Deadline> {
+        let duration = timeout.unwrap_or(DEFAULT_TIMEOUT);
+        self.admit_new_work(duration, COMMIT_DELAY_FACTOR)?;
+        let Some(backlog) = self.commit_backlog.as_mut().filter(|_| self.tag.is_none()) else {
+            return Ok(self.get_arrival_time() + duration);
+        };
+        let Some(start) = backlog.admit_commit(request_bytes, timeout, Instant::now()) else {
+            self.counters.increment(Counter::ShedCommands);
+            return Err(WORKER_OVERLOADED);
+        };
+        Ok(Deadline::from(start) + duration)
     }
 
     /// Answers the request, starts it or defers it. `request_bytes` is its encoded length, and
@@ -240,6 +281,9 @@ impl<'a> Session<'a> {
         self.tag = None;
         if admission != Admission::Deferred {
             self.counters.increment(Counter::Commands);
+            if let Some(backlog) = &mut self.commit_backlog {
+                backlog.record_execution(request_bytes);
+            }
         }
         admission
     }

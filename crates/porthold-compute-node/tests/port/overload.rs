@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
-use crate::fixture::{Client, Server, Value, encode_commands};
+use crate::fixture::{Client, Server, Value, encode_commands, wait_until};
 
 /// Sends `lines` while every worker is blocked, and resumes the workers after `duration`.
 async fn send_during_stall(server: &Server, client: &mut Client, lines: &str, duration: Duration) {
@@ -85,6 +85,26 @@ async fn sheds_the_backlog_of_one_connection_only_if_it_is_tagged() {
     slow_workers(&server, Duration::from_millis(20));
     assert_eq!(count_refusals(&server, "PAGE.READ MIN 0 TIMEOUT 1000 1 0 0", 60_000).await, 0);
     assert!(count_refusals(&server, "TAG 1 PAGE.READ MIN 0 TIMEOUT 1000 1 0 0", 60_000).await > 0);
+}
+
+#[tokio::test]
+async fn sheds_commits_that_spend_half_of_their_timeout_behind_their_own_connection() {
+    let server = Server::start_primary().await;
+    let mut client = server.connect().await;
+    let appends = &server.log.gates().append.requests;
+    appends.hold_all();
+    let running = (0..1024).map(|index| format!("TXN.COMMIT a{index} TIMEOUT 60000 WRITE 1 0 a\n"));
+    let waiting = "TXN.COMMIT late TIMEOUT 1000 WRITE 1 1 b\nTXN.COMMIT default WRITE 1 2 c\n\
+                   TXN.COMMIT timely TIMEOUT 60000 WRITE 1 3 d";
+    client.send(&(String::from_iter(running) + waiting)).await;
+    wait_until(|| server.get_metric("port_commits_total") == 1024).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    appends.open();
+    assert!(client.receive_many(1024).await.into_iter().map(Value::into_integer).is_sorted());
+    client.receive().await.expect_error("OVERLOADED");
+    client.receive().await.expect_error("OVERLOADED");
+    client.receive().await.into_integer();
+    assert_eq!(client.call("PAGE.READ TIMEOUT 60000 1 0 4").await.into_slice(), "a\0\0d");
 }
 
 #[tokio::test]

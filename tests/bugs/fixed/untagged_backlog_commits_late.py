@@ -1,4 +1,4 @@
-"""A backlog of untagged commits is not shed: they succeed seconds after their timeout of 1 s.
+"""A backlog of untagged commits must be shed, and not succeed seconds after its timeout of 1 s.
 
 With --control, the backlog is too short for that.
 """
