@@ -126,7 +126,7 @@ The design's own limits are the log nodes' packet rate under lag, and the start:
 
 **A run with `interface = "client"` collapsed**, and was ended before its check. It opened 1,400 connections to the primary, whose tunnel saturated in the first second. Refused commits were
 then sent again up to 386,000 times a second, and 4,000 to 14,000 a second were applied, until a minute after the load had ended.
-Whether the library's retry budget or the benchmark's resending of open commits allows that was not determined.
+Whether the library's retry budget or the benchmark's resending of open commits allows that was not determined. [client-overload.md](client-overload.md) has the later diagnosis.
 
 ## Third attempt
 

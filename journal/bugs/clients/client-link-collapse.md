@@ -11,7 +11,8 @@ commits of a dead shard cannot block the rest. The script then had 2,113 a secon
 **Rejected.** A limit from each reply's latency alone starves a distant client. One that applies only while heartbeats are late oscillates.
 
 **Not fixed.** A RESP client that sends without a limit fills its link in the same way (`benchmarks/overload primary-link`). The node
-sees a commit only after it has used the link, so only the client can prevent that.
+sees a commit only after it has used the link, so only the client can prevent that (`unlimited_pipeline_fills_link`). Clients with bounded pools do not collapse
+(`resp_pools_share_full_link`). [client-overload.md](../../design/client-overload.md) has their figures, and the window that replaced this one.
 
 **Tests.** `holds_commits_back_while_the_link_queues_but_not_behind_waiting_commits`, and `tests/bugs/manual/client_link_collapse.py`.
 
