@@ -18,7 +18,7 @@ use super::state::{Response, Shared, State};
 
 /// When an unanswered read is first checked for a stalled replica. Each further interval doubles.
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(5);
-/// A read that has waited this long for a stalled replica is hedged even with no budget.
+/// After this, a read on a stalled replica is hedged even with no budget, and any other within it.
 const MAX_STALL_TIME: Duration = Duration::from_millis(100);
 
 /// The attempt that ended a read's wait.
@@ -157,9 +157,7 @@ impl Shared {
                 let mut indexes = hedged.attempts.iter().map(|attempt| attempt.node_index);
                 indexes.all(|index| state.is_stalled(index, required_lsn, checked_at, now))
             };
-            if is_stalled {
-                self.send_hedge(read, page, &mut hedged, now);
-            }
+            self.send_hedge(read, page, &mut hedged, is_stalled, now);
             checked_at = now;
             check_delay *= 2;
             let check_at = deadline.min(now + check_delay);
@@ -169,12 +167,14 @@ impl Shared {
         }
     }
 
-    /// Sends `read` to the next untried replica in rank, if the hedge budget and its window allow it.
+    /// Sends `read` to the next untried replica in rank, if it has waited long enough and the hedge
+    /// budget allows it. `is_stalled` applies to the replicas of all unanswered attempts.
     fn send_hedge<'a>(
         &'a self,
         read: &mut Read<'_, impl FnMut(usize)>,
         page: PageId,
         hedged: &mut HedgedAttempts<'a>,
+        is_stalled: bool,
         now: Instant,
     ) {
         let mut state = self.state.lock();
@@ -187,7 +187,13 @@ impl Shared {
             return;
         }
         let is_overdue = stall_time >= MAX_STALL_TIME.min((read.deadline - now) / 2);
-        if !is_overdue && !state.endpoints.try_hedge() {
+        let is_allowed = if is_stalled {
+            is_overdue || state.endpoints.try_hedge()
+        } else {
+            // Either the replica is cut off from the page service, or that is overloaded.
+            is_overdue && hedged.tried_indexes.len() == 1 && state.endpoints.try_hedge()
+        };
+        if !is_allowed {
             return;
         }
         drop(state);

@@ -192,3 +192,29 @@ async fn a_discovered_replica_takes_over_its_keys() {
     });
     assert_eq!(indexes[0], NODE_COUNT - 1);
 }
+
+#[tokio::test]
+async fn a_read_passes_an_owner_that_answers_all_but_misses() {
+    let (mut cluster, client) = start_fleet().await;
+    let session = Session::default();
+    let ranking = rank_replicas(KEY);
+    let mut query = client.start_query(&session).with_key(KEY);
+    let (_, hit) = join!(read_page(&mut query, 7), async {
+        let request = receive_read(&mut cluster, ranking[0], 7).await;
+        request.send_slice(5, "a");
+        request
+    });
+    // Duplicates of the reply stand for the hits of other queries.
+    let answer_hits = async {
+        loop {
+            hit.send_slice(5, "a");
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        (text, _) = answer_read(&mut cluster, &mut query, 8, ranking[1], 5) => {
+            assert_eq!(text, "PAGE.READ AT 5 8 0 1");
+        }
+        never = answer_hits => never,
+    }
+}
