@@ -247,7 +247,7 @@ fn open_store(
     *slot.cluster.lock() = cluster.clone();
     cluster.timeout = deadline.saturating_duration_since(Deadline::now());
     cluster.config.remembered_commit_ids = REMEMBERED_COMMIT_IDS;
-    // Each transaction reads ahead at its own LSN (`scan_buffer`).
+    // Each transaction prefetches at its own LSN (`fetch_buffer`).
     cluster.config.cache.readahead = false;
     if let Some(cache_size) = options.cache_size {
         cluster.config.cache.capacity_bytes = cache_size.as_u64();

@@ -22,6 +22,11 @@ pub(crate) fn get_block_page(block_index: u64) -> PageId {
     PageId(block_index + 1)
 }
 
+/// Returns the file offset of the block that `page` holds.
+pub(crate) fn get_block_offset(page: PageId) -> u64 {
+    (page.0 - 1) * BLOCK_BYTES
+}
+
 pub(crate) fn encode_superblock(name: &str, file_size: u64) -> Superblock {
     let mut superblock = [0; _];
     let mut output = &mut superblock[..];

@@ -27,12 +27,15 @@ mod database;
 mod difference;
 mod error;
 mod export;
+mod fetch_buffer;
 mod ffi;
 mod layout;
 mod lease;
 mod options;
+// Public for its fuzz target and tests.
+#[doc(hidden)]
+pub mod prefetch;
 mod queue;
-mod scan_buffer;
 mod session;
 mod store;
 mod view;

@@ -8,9 +8,9 @@ use porthold_embed::{CommitChain, PageGuard, Transaction};
 
 use crate::difference::{encode_blocks, encode_version};
 use crate::error::{VfsError, VfsResult};
+use crate::fetch_buffer::FetchBuffer;
 use crate::layout::{BLOCK_BYTES, get_block_page};
 use crate::options::ConnectionOptions;
-use crate::scan_buffer::ScanBuffer;
 use crate::store::{Store, Version, create_commit_deadline};
 use crate::view::View;
 use crate::write_lock::{Ticket, WriteGuard};
@@ -35,7 +35,7 @@ pub(crate) struct Session<'a> {
     /// Whether SQLite's own page cache may differ from `view`.
     is_page_cache_stale: bool,
     is_reading: bool,
-    scan_buffer: RefCell<ScanBuffer>,
+    fetch_buffer: RefCell<FetchBuffer<'a>>,
     /// A prefix of the file, for reads that have no lock or must not fail.
     preloaded_bytes: Vec<u8>,
     /// Present during a write transaction.
@@ -91,7 +91,7 @@ impl<'a> Session<'a> {
             commit_lsn: None,
             is_page_cache_stale: false,
             is_reading: false,
-            scan_buffer: RefCell::default(),
+            fetch_buffer: RefCell::default(),
             preloaded_bytes: Vec::new(),
             changes: None,
             writer: None,
@@ -157,7 +157,7 @@ impl<'a> Session<'a> {
         (self.view, self.is_reading) = (self.store.read_version(snapshot, timeout)?.view, true);
         let result = self.preload_bytes(HEADER_BYTES);
         (self.view, self.is_reading) = (View::default(), false);
-        self.scan_buffer.take();
+        self.fetch_buffer.get_mut().end_transaction();
         result
     }
 
@@ -227,7 +227,7 @@ impl<'a> Session<'a> {
         self.end_write();
         self.is_reading = false;
         self.preloaded_bytes = Vec::new();
-        self.scan_buffer.take();
+        self.fetch_buffer.get_mut().end_transaction();
     }
 
     /// Fills `output` and returns whether it lies within the file. The rest is zeroed.
@@ -246,7 +246,7 @@ impl<'a> Session<'a> {
             let snapshot = self.store.compute().cache().snapshot_at(self.view.lsn)?;
             if may_fetch {
                 let (file, timeout) = ((snapshot, self.view.file_size), self.options.timeout);
-                self.scan_buffer.borrow_mut().read_page(
+                self.fetch_buffer.borrow_mut().read_page(
                     self.store,
                     file,
                     (page, offset),
@@ -268,6 +268,7 @@ impl<'a> Session<'a> {
     /// Returns the cached block that holds `length` bytes from `offset`, if no copy is needed.
     #[inline]
     pub fn try_pin_block(&self, offset: u64, length: usize) -> Option<PageGuard<'a>> {
+        self.fetch_buffer.borrow_mut().record_read(offset);
         let is_in_one_block = offset % BLOCK_BYTES + length as u64 <= BLOCK_BYTES;
         if !is_in_one_block
             || offset + length as u64 > self.view.file_size

@@ -11,8 +11,6 @@ use porthold_cluster::{Cluster, Fault, FaultAction, Filler, RunningCluster, Star
 use porthold_config::{ClusterConfig, ClusterSpec, DelayRange, Role};
 use rusqlite::Connection;
 
-use crate::workload::create_accounts;
-
 /// A worker for each compute's connection. With the default of 2, the primary's fetches queue behind
 /// a replica's scan.
 const PAGE_THREAD_COUNT: usize = 4;
@@ -28,7 +26,8 @@ pub struct BenchmarkCluster {
 }
 
 impl BenchmarkCluster {
-    pub fn start(account_count: i64) -> Result<Self> {
+    /// Imports the database that `create_file` writes at the path that it is given.
+    pub fn start(create_file: impl FnOnce(&Path) -> Result<()>) -> Result<Self> {
         let executable = std::env::current_exe()?.with_file_name("../porthold");
         ensure!(executable.exists(), "{} is not built", executable.display());
         let mut spec = ClusterSpec { has_primary: false, replica_count: 0, ..Default::default() };
@@ -45,7 +44,7 @@ impl BenchmarkCluster {
         let running =
             runtime.block_on(cluster.start(StartOptions { executable, is_temporary: true }))?;
         let source_path = directory.path().join("source.db");
-        create_accounts(&source_path, account_count)?;
+        create_file(&source_path)?;
         let started = Self { _running: running, cluster, runtime, directory, source_path };
 
         let started_at = Instant::now();

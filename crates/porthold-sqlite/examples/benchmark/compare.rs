@@ -13,7 +13,7 @@ use rusqlite::Connection;
 
 use crate::cluster::BenchmarkCluster;
 use crate::primary::{CLIENT_COUNT, spawn_primary};
-use crate::workload::{Accounts, SCATTER_PRIME, audit_ledger, query_value};
+use crate::workload::{Accounts, SCATTER_PRIME, audit_ledger, create_accounts, query_value};
 
 const ROUND_COUNT: usize = 3;
 const ROUND_DURATION: Duration = Duration::from_secs(1);
@@ -36,8 +36,10 @@ pub struct Arguments {
 type Variant<'a> = (&'a str, Box<dyn Fn() -> Result<f64> + 'a>);
 
 pub fn run_comparison(arguments: &Arguments) -> Result<()> {
-    let (cluster, accounts) =
-        (BenchmarkCluster::start(arguments.accounts)?, Accounts::new(arguments.accounts));
+    let (cluster, accounts) = (
+        BenchmarkCluster::start(|path| create_accounts(path, arguments.accounts))?,
+        Accounts::new(arguments.accounts),
+    );
     let open_file = || {
         let connection = Connection::open(&cluster.source_path)?;
         connection.execute_batch(

@@ -4,9 +4,11 @@
 //! cargo build --release --workspace --bins --lib --examples
 //! target/release/examples/benchmark payments [--faults]
 //! target/release/examples/benchmark compare
+//! target/release/examples/benchmark cold
 //! ```
 
 mod cluster;
+mod cold;
 mod compare;
 mod payments;
 mod primary;
@@ -26,6 +28,8 @@ enum Command {
     Payments(payments::Arguments),
     /// Times point reads and durable commits beside a local file.
     Compare(compare::Arguments),
+    /// Times queries on an empty cache, and counts their fetches.
+    Cold(cold::Arguments),
     #[command(hide = true)]
     Primary(primary::Arguments),
     #[command(hide = true)]
@@ -37,6 +41,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Payments(arguments) => payments::run_payments(&arguments),
         Command::Compare(arguments) => compare::run_comparison(&arguments),
+        Command::Cold(arguments) => cold::run_cold_queries(&arguments),
         Command::Primary(arguments) => primary::run_primary(&arguments),
         Command::Replica(arguments) => replica::run_replica(&arguments),
     }

@@ -11,7 +11,7 @@ use rusqlite::Connection;
 use crate::cluster::{BenchmarkCluster, Report};
 use crate::primary::spawn_primary;
 use crate::replica::spawn_replica;
-use crate::workload::{audit_ledger, query_value};
+use crate::workload::{audit_ledger, create_accounts, query_value};
 
 const WARMUP_SECONDS: usize = 5;
 
@@ -37,7 +37,7 @@ pub struct Arguments {
 }
 
 pub fn run_payments(arguments: &Arguments) -> Result<()> {
-    let cluster = BenchmarkCluster::start(arguments.accounts)?;
+    let cluster = BenchmarkCluster::start(|path| create_accounts(path, arguments.accounts))?;
     let cache_bytes = arguments.cache_size.as_u64();
     println!(
         "database/cache: {:.1}",

@@ -5,6 +5,7 @@ mod differential;
 mod files;
 mod fixture;
 mod interrupts;
+mod prefetch;
 mod queue;
 mod refusals;
 mod script_state;
