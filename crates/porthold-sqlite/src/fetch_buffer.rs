@@ -48,12 +48,14 @@ struct Fetches<'a> {
     /// Polled only during a miss. In between, the cache receives the replies.
     prefetches: FuturesUnordered<BoxFuture<'a, (PageId, Option<Bytes>)>>,
     in_flight_pages: FxHashSet<PageId>,
+    /// The page whose miss started the last prediction. Its own read fetches it.
+    missed_page: Option<PageId>,
     /// The prefetches that have ended since the last prediction.
     arrival_count: usize,
 }
 
 impl<'a> FetchBuffer<'a> {
-    /// Records a read at the file offset `offset` that does not go through [`Self::read_page`].
+    /// Records a read at the file offset `offset`. [`Self::read_page`] records its own.
     #[inline]
     pub fn record_read(&mut self, offset: u64) {
         self.prefetcher.record_read(offset);
@@ -104,6 +106,7 @@ impl<'a> Fetches<'a> {
             arrival_order: VecDeque::new(),
             prefetches: FuturesUnordered::new(),
             in_flight_pages: FxHashSet::default(),
+            missed_page: None,
             arrival_count: 0,
         })
     }
@@ -114,7 +117,7 @@ impl<'a> Fetches<'a> {
 
     /// Only the read of `page` itself can fail this. The cache lets it share a prefetch's fetch.
     async fn load_page(&mut self, page: PageId, prefetcher: &mut Prefetcher) -> Result<Bytes> {
-        poll_fn(|context| Poll::Ready(self.receive_prefetches(context))).await;
+        futures::future::lazy(|context| self.receive_prefetches(context)).await;
         if let Some(image) = self.images.get(&page) {
             return Ok(image.clone());
         }
@@ -126,11 +129,8 @@ impl<'a> Fetches<'a> {
             let _ = futures::poll!(&mut read);
             if self.is_prediction_due(page) {
                 self.arrival_count = 0;
-                let is_new = self.in_flight_pages.insert(page);
+                self.missed_page = Some(page);
                 prefetcher.handle_miss(self);
-                if is_new {
-                    self.in_flight_pages.remove(&page);
-                }
             }
             poll_fn(|context| {
                 self.receive_prefetches(context);
@@ -200,6 +200,7 @@ impl PageSource for Fetches<'_> {
         let initial_count = self.prefetches.len();
         for (page, _) in self.locate_range(range) {
             if self.prefetches.len() >= MAX_PAGE_COUNT
+                || self.missed_page == Some(page)
                 || self.in_flight_pages.contains(&page)
                 || self.peek_image(page).is_some()
             {

@@ -6,19 +6,15 @@ use super::simulation::{LocalFile, replay_reads};
 
 /// A pseudorandom function of the integer column `i`.
 const HASH: &str = "((i * 2654435761 % 1000003) * (i * 40503 % 999983) % 1000033)";
+const FREE_SCATTERED_PAGES: &str = "CREATE TABLE junk (id INTEGER PRIMARY KEY, body);
+    INSERT INTO junk SELECT i, zeroblob(400) FROM numbers ORDER BY hash;
+    DELETE FROM junk WHERE id IN (SELECT i FROM numbers WHERE hash % 8 > 0);";
 
 /// Returns the SQL that creates the test database, whose largest tables have `row_count` rows.
 pub fn create_schema(pragmas: &str, row_count: u32, is_fragmented: bool) -> String {
     // Rows that arrive in random order split pages everywhere, and reuse the pages of deleted ones.
     let order = if is_fragmented { "hash" } else { "i" };
-    let free_pages = match is_fragmented {
-        false => String::new(),
-        true => format!(
-            "CREATE TABLE junk (id INTEGER PRIMARY KEY, body);
-             INSERT INTO junk SELECT i, zeroblob(400) FROM numbers ORDER BY hash;
-             DELETE FROM junk WHERE id IN (SELECT i FROM numbers WHERE hash % 8 > 0);"
-        ),
-    };
+    let free_pages = if is_fragmented { FREE_SCATTERED_PAGES } else { "" };
     format!(
         "{pragmas};
          BEGIN;
@@ -26,6 +22,10 @@ pub fn create_schema(pragmas: &str, row_count: u32, is_fragmented: bool) -> Stri
          WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series LIMIT {row_count})
          SELECT i, {HASH} AS hash FROM series;
          {free_pages}
+         CREATE TABLE documents (id INTEGER PRIMARY KEY, owner INTEGER, body TEXT);
+         CREATE INDEX documents_owner ON documents (owner);
+         INSERT INTO documents SELECT i, hash % 7, printf('%.*c', iif(i = 1, 900000, 20000), 'x')
+         FROM numbers WHERE i <= {row_count} / 100 ORDER BY {order};
          CREATE TABLE customers (id INTEGER PRIMARY KEY, email TEXT UNIQUE, name TEXT);
          INSERT INTO customers SELECT i, 'user' || hash || '.' || i, printf('%100d', i)
          FROM numbers WHERE i <= {row_count} / 2 ORDER BY {order};
@@ -45,10 +45,6 @@ pub fn create_schema(pragmas: &str, row_count: u32, is_fragmented: bool) -> Stri
          CREATE INDEX events_kind ON events (kind);
          INSERT INTO events SELECT i % 3, printf('event%08d', i), hash % 97, printf('%60d', i)
          FROM numbers ORDER BY {order};
-         CREATE TABLE documents (id INTEGER PRIMARY KEY, owner INTEGER, body TEXT);
-         CREATE INDEX documents_owner ON documents (owner);
-         INSERT INTO documents SELECT i, hash % 7, printf('%.*c', iif(i = 1, 900000, 20000), 'x')
-         FROM numbers WHERE i <= {row_count} / 100 ORDER BY {order};
          COMMIT"
     )
 }
@@ -88,7 +84,7 @@ pub const RANGE_QUERIES: [(&str, usize); 21] = [
     ("SELECT unicode(body) FROM documents WHERE id > 1", 5),
     ("SELECT unicode(body) FROM documents WHERE id > 1 ORDER BY id DESC", 5),
     ("SELECT unicode(body) FROM documents WHERE owner = 3 AND id > 1", 3),
-    ("SELECT unicode(body) FROM documents WHERE id = 1", 20),
+    ("SELECT unicode(body) FROM documents WHERE id = 1", 1),
 ];
 
 pub static FILES: LazyLock<[(&str, LocalFile); 4]> = LazyLock::new(|| {
@@ -127,6 +123,16 @@ fn range_query_takes_few_round_trips_and_at_most_twice_its_fetches() {
         }
     }
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// In a fragmented file, only each page of a chain names the next.
+#[test]
+fn consecutive_overflow_chain_is_prefetched_to_its_end() {
+    let file = &FILES[0].1;
+    let offsets = file.trace_reads("SELECT body FROM documents WHERE id = 1", true);
+    let cost = replay_reads(&file.bytes, &offsets);
+    assert!(cost.round_trip_count * 20 < cost.needed_count, "{cost:?}");
+    assert_eq!(cost.fetch_count, cost.needed_count);
 }
 
 /// Without `mmap_size`, SQLite does not read again the pages in its own cache.

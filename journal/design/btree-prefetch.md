@@ -1,0 +1,60 @@
+# Prefetch that knows B-trees
+
+## The problem
+
+On 1.08 GB of payments with fetches of 1 to 5 ms, a cold sum over one merchant's 1,200 rows took 4.2 to 5.7 s,
+a join of 100 rows 0.8 to 1.3 s, and an account's history 170 to 224 ms. Warm, they took under 10 ms. The fetch
+counts (1,550, about 225 and 47) showed why: SQLite reads one page at a time, and the VFS read ahead only where
+misses were adjacent in the file ([sqlite-vfs](sqlite-vfs.md#scans)). A prototype that fetched a query's table leaves
+in parallel made it 18 times faster.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Read the schema to learn each index's table | Not built. It needs a parser of `CREATE INDEX` for `WITHOUT ROWID` keys, and still does not tell a join, a covering index, or the position in a leaf |
+| Read the statement's bytecode | Not built. It gives joins and `LIMIT`, but needs SQLite's private structures, which differ between hosts |
+| Prefetch all rows of each index leaf that is read | Not built. A leaf names about 500 rows, so a lookup of 6 fetches would make about 600 |
+| Infer the loop from the pages that were read | Chosen |
+
+## The design
+
+A hit appends its offset to a list. Everything else happens during a miss, after its own fetch is sent.
+
+1. The list is replayed. A page's parent is the recent interior page that names it, which gives each tree's last
+   leaves, and the range of keys that leads to each.
+2. Four consecutive leaves are a scan, in either direction. Three would also match a page split.
+3. A loop of lookups is a run of adjacent rows in one tree whose values, as keys, fall into the ranges of another tree's last
+   pages. One search finds the position, the direction and the key's columns. It treats an index's rowid, a `WITHOUT ROWID`
+   key and a join's column alike. It needs two lookups, so a point lookup prefetches nothing.
+4. Further trees are matched against the rows that those lookups found, which gives joins of any depth.
+5. A window grows with what the query has consumed. A loop stays within a run of equal first values until it has left one.
+   A transaction's unused prefetches are limited to 192 plus the fetches that it needed, whatever the predictions are.
+
+Prefetches are reads at the transaction's LSN, with ordinary priority, whose images the transaction keeps. The cache's own
+prefetch loads the newest version, which a scan beside a busy writer cannot use. The synchronous buffer that this replaces
+waited for a whole window; now a miss waits only for its own page, so the levels of a join overlap.
+
+## What each change gained
+
+The tests record SQLite's reads on a local file and replay them in virtual time, where each fetch takes one round trip.
+Without prefetch, round trips equal needed fetches. Payments has pages of 8 KiB, and five parameters for each query.
+
+| Change | Query | Needed | Round trips |
+|---|---|---|---|
+| The first version | `merchant_total` | 1,233 to 1,323 | 22 to 25 |
+| | `join` | 211 to 214 | 19 to 20 |
+| | `history` | 56 to 96 | 8 |
+| A scan also prefetches interior pages. Before, it stalled at each | A `WITHOUT ROWID` table with 1 KiB pages | 5,283 | 477, then 20 |
+| A loop also prefetches its own tree's leaves | A table joined to another, 1 KiB pages | 614 | 194, then 33 |
+| A first window of 32 rows instead of 24 | `join` | 211 to 214 | 19 to 20, then 18 |
+
+The first replay parsed every leaf, and searched all interior pages for a parent of each root. A week's report, which skips through an
+index, spent 2.7 s in predictions in a test build. Telling a leaf by its depth and stopping at known roots cut that to 1.2 s.
+
+## What stays slow
+
+- That report takes 710 round trips for 15,283 pages, and fetches 1.9 times as many. Each merchant's range ends at a bound that no page shows.
+- A small `LIMIT` is invisible too. From the second row on, it costs up to one first window of fetches that nobody waits for.
+- One long overflow chain in scattered pages takes a round trip for each page, since only a page names the next.
+- Keys are compared in ascending `BINARY` order. Lookups in a tree with another order match no loop.
