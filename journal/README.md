@@ -113,6 +113,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 ## SQLite
 
 - [sqlite-vfs](design/sqlite-vfs.md): The VFS.
+- [btree-prefetch](design/btree-prefetch.md): Predicting a cold query's next pages from its B-trees.
 - [sqlite-writer-queue](design/sqlite-writer-queue.md): A queue gives SQL transactions group commit.
 - [sqlite-script-isolation](design/sqlite-script-isolation.md): What a `porthold_execute` script means.
 - [sqlite-primary-role](design/sqlite-primary-role.md): Who may replace a SQLite primary.
