@@ -36,25 +36,26 @@ impl FetchHandler {
 
     /// Advances `read` for as long as that needs no I/O on the device.
     fn continue_read(&self, request: &ReadRequest, mut read: PageRead) -> Result<ReadAttempt> {
-        let mut buffer = Vec::new();
         loop {
             match read.find_next_step() {
                 ReadStep::ReadBlock(run, block) => {
-                    if !run.read_cached_block(block, &mut buffer)? {
+                    let Some(bytes) = run.read_cached_block(block)? else {
                         let step = self.clone().read_from_device(*request, read);
                         return Ok(ReadAttempt::Deferred(Box::pin(step)));
-                    }
-                    read.add_block(&buffer)?;
+                    };
+                    read.add_block(&bytes)?;
                 }
                 ReadStep::Restart => return self.start_read(request),
-                // Recovery may have replaced the store with an older one since the request was admitted.
-                ReadStep::Finished(reply) if reply.high_lsn < request.need_lsn => {
-                    let text = format!("have_lsn={} need_lsn={}", reply.high_lsn, request.need_lsn);
-                    return Err(Error::Unavailable(text));
-                }
-                ReadStep::Finished(reply) => return Ok(ReadAttempt::Finished(reply)),
+                ReadStep::Finish => break,
             }
         }
+        let reply = read.finish();
+        // Recovery may have replaced the store with an older one since the request was admitted.
+        if reply.high_lsn < request.need_lsn {
+            let text = format!("have_lsn={} need_lsn={}", reply.high_lsn, request.need_lsn);
+            return Err(Error::Unavailable(text));
+        }
+        Ok(ReadAttempt::Finished(reply))
     }
 
     /// Reads the next block of `read` from the device, and continues.

@@ -33,9 +33,11 @@ impl ImmutableFile {
         self.buffered.read_exact_at(buffer, offset)
     }
 
-    /// Fills `buffer` from the page cache, or returns false. It starts no I/O on the device.
-    pub fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        self.probe.read_cached(&self.buffered, offset, buffer)
+    /// Returns `range` if all of it is in the page cache. It starts no I/O on the device.
+    pub fn read_cached(&self, range: Range<u64>) -> Option<AlignedBuffer> {
+        let mut buffer = AlignedBuffer::new(range);
+        let (offset, requested) = buffer.get_requested_target();
+        self.probe.read_cached(&self.buffered, offset, requested).then_some(buffer)
     }
 
     /// Reads `range` from the device, since the page cache can hide damage there. Blocks. Fails with

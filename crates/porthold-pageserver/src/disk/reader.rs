@@ -110,7 +110,7 @@ mod tests {
     async fn caches_a_range_at_its_second_read_and_never_reads_ahead() {
         let reader = DiskReader::new();
         let file = create_uncached_file();
-        let is_cached = |offset| file.read_cached(offset, &mut [0; 100]);
+        let is_cached = |offset| file.read_cached(offset..offset + 100).is_some();
         reader.read_range(&file, 0..100).await.unwrap();
         let has_ring = reader.rings.lock().values().all(Option::is_some);
         assert_eq!(is_cached(0), !has_ring);
@@ -123,7 +123,7 @@ mod tests {
     fn a_probe_of_the_cache_starts_no_read() {
         let file = create_uncached_file();
         for _ in 0..20 {
-            assert!(!file.read_cached(50_000, &mut [0; 8192]));
+            assert!(file.read_cached(50_000..60_000).is_none());
             std::thread::sleep(Duration::from_millis(5));
         }
     }

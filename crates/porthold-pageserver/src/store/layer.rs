@@ -77,15 +77,26 @@ impl PageBuilder {
         self.page_lsn = self.page_lsn.or(discard_lsn.max(entry_lsn));
         let layer_writes = &mut self.writes[self.finished_write_count..];
         layer_writes.reverse();
-        for write in layer_writes {
-            self.written.insert(write.page_range.clone());
+        if self.is_zeroed || layer_writes.iter().any(|write| write.page_range == self.range) {
+            self.is_complete = true;
+        } else if !layer_writes.is_empty() {
+            for write in layer_writes {
+                self.written.insert(write.page_range.clone());
+            }
+            self.is_complete = self.written.contains(self.range.clone());
         }
         self.finished_write_count = self.writes.len();
-        self.is_complete = self.is_zeroed || self.written.contains(self.range.clone());
     }
 
     /// Returns the LSN of the page's last change, and the requested bytes.
-    pub fn finish(&self, fill_seed: Option<u64>) -> (Lsn, Bytes) {
+    pub fn finish(self, fill_seed: Option<u64>) -> (Lsn, Bytes) {
+        let page_lsn = self.page_lsn.unwrap_or_default();
+        if let [write] = &self.writes[..]
+            && write.page_range == self.range
+        {
+            let data_range = write.data_offset..write.data_offset + self.range.len();
+            return (page_lsn, Bytes::from(self.data).slice(data_range));
+        }
         let mut image = vec![0; PAGE_SIZE];
         if !self.is_complete {
             fill_initial_page(fill_seed, self.page, &mut image);
@@ -99,7 +110,7 @@ impl PageBuilder {
         } else {
             Bytes::copy_from_slice(&image[self.range.clone()])
         };
-        (self.page_lsn.unwrap_or_default(), bytes)
+        (page_lsn, bytes)
     }
 
     fn zero_page(&mut self) {

@@ -24,6 +24,8 @@ pub(crate) struct PageRead {
 struct PendingRun {
     run: Weak<Run>,
     may_have_entries: bool,
+    /// The block that can hold the page's entries, once it was searched for.
+    block: Option<usize>,
     /// The run's last discard of the page.
     discard_lsn: Option<Lsn>,
 }
@@ -34,7 +36,8 @@ pub(crate) enum ReadStep {
     ReadBlock(Arc<Run>, usize),
     /// A run was replaced, so the read must start again.
     Restart,
-    Finished(ReadReply),
+    /// Call [`PageRead::finish`].
+    Finish,
 }
 
 impl Store {
@@ -83,7 +86,12 @@ impl Store {
             let discard_lsn = run.index.discards.find_last(page, lsn);
             if run.index.start_lsn < lsn && (may_have_entries || discard_lsn.is_some()) {
                 let run = Arc::downgrade(run);
-                read.pending_runs.push(PendingRun { run, may_have_entries, discard_lsn });
+                read.pending_runs.push(PendingRun {
+                    run,
+                    may_have_entries,
+                    block: None,
+                    discard_lsn,
+                });
             }
         }
         Ok(read)
@@ -95,19 +103,26 @@ impl PageRead {
     pub fn find_next_step(&mut self) -> ReadStep {
         let PageBuilder { page, through_lsn, .. } = self.builder;
         while !self.builder.is_complete()
-            && let Some(pending) = self.pending_runs.last()
+            && let Some(pending) = self.pending_runs.last_mut()
         {
             if pending.may_have_entries {
                 let Some(run) = pending.run.upgrade() else { return ReadStep::Restart };
-                if let Some(block) = run.find_block(page, through_lsn) {
+                pending.block = pending.block.or_else(|| run.find_block(page, through_lsn));
+                if let Some(block) = pending.block {
                     return ReadStep::ReadBlock(run, block);
                 }
             }
             self.finish_run(None);
         }
-        let (page_lsn, bytes) = self.builder.finish(self.fill_seed);
-        let epoch_id = self.epoch_id;
-        ReadStep::Finished(ReadReply { low_lsn: page_lsn, high_lsn: through_lsn, epoch_id, bytes })
+        ReadStep::Finish
+    }
+
+    /// Returns the reply. Panics if a run remains to be read.
+    pub fn finish(self) -> ReadReply {
+        assert!(self.builder.is_complete() || self.pending_runs.is_empty());
+        let high_lsn = self.builder.through_lsn;
+        let (low_lsn, bytes) = self.builder.finish(self.fill_seed);
+        ReadReply { low_lsn, high_lsn, epoch_id: self.epoch_id, bytes }
     }
 
     /// Takes the verified bytes of the block that [`Self::find_next_step`] has named.

@@ -163,14 +163,11 @@ impl Run {
         self.verify_block(block, buffer)
     }
 
-    /// As [`Self::read_block`], or returns false if the block is not in the kernel's page cache.
-    pub fn read_cached_block(&self, block: usize, buffer: &mut Vec<u8>) -> Result<bool> {
-        let location = self.index.block_locations[block];
-        buffer.resize(location.length as usize, 0);
-        if !self.file.read_cached(location.offset, buffer) {
-            return Ok(false);
-        }
-        self.verify_block(block, buffer).map(|()| true)
+    /// Reads a block and verifies it, or returns `None` if it is not in the kernel's page cache.
+    pub fn read_cached_block(&self, block: usize) -> Result<Option<AlignedBuffer>> {
+        let range = self.index.block_locations[block].get_range();
+        let Some(bytes) = self.file.read_cached(range) else { return Ok(None) };
+        self.verify_block(block, &bytes).map(|()| Some(bytes))
     }
 
     /// Reads a block that is not in the kernel's page cache, and verifies it.

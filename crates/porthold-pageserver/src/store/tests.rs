@@ -88,7 +88,8 @@ impl Fixture {
                     block_count += 1;
                 }
                 ReadStep::Restart => read = self.store.start_read(page, lsn, range.clone())?,
-                ReadStep::Finished(ReadReply { low_lsn, high_lsn, bytes, .. }) => {
+                ReadStep::Finish => {
+                    let ReadReply { low_lsn, high_lsn, bytes, .. } = read.finish();
                     let image = PageImage { page, page_lsn: low_lsn, through_lsn: high_lsn, bytes };
                     return Ok((image, block_count));
                 }
