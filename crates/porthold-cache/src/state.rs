@@ -34,7 +34,10 @@ impl CacheState {
             pool,
             history,
             loads: LoadTable::new(context.services.pages.count_shards()),
-            fragments: FragmentPolicy::new(config.whole_fetches_per_second),
+            fragments: FragmentPolicy::new(
+                config.whole_fetches_per_second,
+                config.capacity_bytes / config.page_size as u64,
+            ),
             replayed_lsn: Lsn(0),
             skip_count: 0,
         }

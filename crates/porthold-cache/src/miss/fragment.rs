@@ -4,8 +4,8 @@
 use porthold_core::PageId;
 use tokio::time::Instant;
 
-/// A page is forgotten after about this many misses on other pages.
-const SLOT_BITS: u32 = 19;
+const MIN_SLOT_COUNT: u64 = 1 << 12;
+const MAX_SLOT_COUNT: u64 = 1 << 19;
 /// A page with this many recent misses is fetched whole, whatever the budget.
 const HOT_MISS_COUNT: u16 = 4;
 /// The same while fetches are congested. By then its fragments have cost nearly as much as the page.
@@ -17,6 +17,9 @@ const BURST_SECONDS: f64 = 4.0;
 pub(crate) struct FragmentPolicy {
     /// A page's hash and its earlier misses, up to 31. Allocated by the first miss.
     slots: Vec<u16>,
+    /// There is about one slot for each frame, so a page is forgotten when the cache would have evicted
+    /// it. With more, pages that recur too slowly to stay cached would all be fetched whole.
+    slot_bits: u32,
     /// The budget of whole fetches.
     rate: f64,
     tokens: f64,
@@ -26,10 +29,11 @@ pub(crate) struct FragmentPolicy {
 }
 
 impl FragmentPolicy {
-    pub(crate) fn new(whole_fetches_per_second: u32) -> Self {
+    pub(crate) fn new(whole_fetches_per_second: u32, frame_count: u64) -> Self {
         let rate = f64::from(whole_fetches_per_second);
         Self {
             slots: Vec::new(),
+            slot_bits: frame_count.clamp(MIN_SLOT_COUNT, MAX_SLOT_COUNT).ilog2(),
             rate,
             tokens: rate * BURST_SECONDS,
             refilled_at: Instant::now(),
@@ -67,10 +71,10 @@ impl FragmentPolicy {
     /// Returns the recent misses on `page`, with this one.
     fn count_miss(&mut self, page: PageId) -> u16 {
         if self.slots.is_empty() {
-            self.slots = vec![0; 1 << SLOT_BITS];
+            self.slots = vec![0; 1 << self.slot_bits];
         }
         let hash = (page.0 ^ page.0 >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        let slot = &mut self.slots[(hash >> (64 - SLOT_BITS)) as usize];
+        let slot = &mut self.slots[(hash >> (64 - self.slot_bits)) as usize];
         let tag = (hash >> 29) as u16 >> COUNT_BITS;
         let miss_count =
             1 + if *slot >> COUNT_BITS == tag { *slot % CONGESTED_HOT_MISS_COUNT } else { 0 };
@@ -87,8 +91,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn fetches_no_whole_page_that_the_cache_would_evict_before_its_next_use() {
+        let mut policy = FragmentPolicy::new(0, 16_384);
+        let now = Instant::now();
+        let mut count_whole = |pages: std::ops::Range<u64>| {
+            pages.filter(|page| !policy.choose_fragment(PageId(24 * page), false, now)).count()
+        };
+        assert_eq!([(); 6].map(|()| count_whole(0..120_000)), [0; 6]);
+        let [.., hot_count] = [(); 4].map(|()| count_whole(0..1000));
+        assert!(hot_count > 950, "hot_count={hot_count}");
+    }
+
+    #[test]
     fn spends_its_budget_on_any_page_and_more_only_on_hot_ones() {
-        let (mut policy, start) = (FragmentPolicy::new(500), Instant::now());
+        let (mut policy, start) = (FragmentPolicy::new(500, 1 << 19), Instant::now());
         let mut count_whole = |pages: std::ops::Range<u64>, second| {
             let now = start + Duration::from_secs(second);
             pages.filter(|page| !policy.choose_fragment(PageId(24 * page), false, now)).count()
