@@ -1,6 +1,7 @@
 //! Reads from the device that block no worker: through the worker's io_uring, or else on a thread.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -32,32 +33,43 @@ impl DiskReader {
         file: &ImmutableFile,
         range: Range<u64>,
     ) -> io::Result<AlignedBuffer> {
-        if let Some(buffer) = self.read_through_ring(file, range.clone()).await {
+        let descriptor = self.choose_descriptor(file, range.start);
+        if let Some(buffer) = self.read_through_ring(descriptor, range.clone()).await {
             return Ok(buffer);
         }
-        // This read reports the ring's error again, unless the ring or `O_DIRECT` was its cause.
-        let descriptor = file.buffered.clone();
+        let descriptor = descriptor.clone();
+        let buffered = file.buffered.clone();
+        let mut buffer = AlignedBuffer::new(range);
         run_blocking(move || {
-            let mut buffer = AlignedBuffer::new(range);
-            let (offset, requested) = buffer.get_requested_target();
-            descriptor.read_exact_at(requested, offset).map(|()| buffer)
+            let (offset, aligned) = buffer.get_aligned_target();
+            if !descriptor.read_at(aligned, offset).is_ok_and(|bytes| buffer.is_filled_by(bytes)) {
+                // This read reports the error again, unless `O_DIRECT` was its cause.
+                let (offset, requested) = buffer.get_requested_target();
+                buffered.read_exact_at(requested, offset)?;
+            }
+            Ok(buffer)
         })
         .await
     }
 
+    /// Caching a read costs CPU and evicts other data, so only a repeated one is cached.
+    fn choose_descriptor<'a>(&self, file: &'a ImmutableFile, offset: u64) -> &'a Arc<File> {
+        let key = (Arc::as_ptr(&file.buffered).addr() as u64).rotate_left(32) ^ offset;
+        if self.misses.record_miss(key) {
+            return &file.buffered;
+        }
+        file.open_direct().unwrap_or(&file.buffered)
+    }
+
     async fn read_through_ring(
         &self,
-        file: &ImmutableFile,
+        file: &Arc<File>,
         range: Range<u64>,
     ) -> Option<AlignedBuffer> {
-        let key = (Arc::as_ptr(&file.buffered).addr() as u64).rotate_left(32) ^ range.start;
-        // Caching a read costs CPU and evicts other data, and most pages are fetched only once.
-        let is_repeated = self.misses.record_miss(key);
-        let descriptor = if is_repeated { &file.buffered } else { file.open_direct().ok()? };
         let completion = {
             let mut rings = self.rings.lock();
             let ring = rings.entry(Workers::get_current_index()).or_insert_with(RingHandle::start);
-            ring.as_ref()?.submit_read(descriptor.clone(), AlignedBuffer::new(range))
+            ring.as_ref()?.submit_read(file.clone(), AlignedBuffer::new(range))
         };
         completion.await.ok()
     }
@@ -112,8 +124,7 @@ mod tests {
         let file = create_uncached_file();
         let is_cached = |offset| file.read_cached(offset..offset + 100).is_some();
         reader.read_range(&file, 0..100).await.unwrap();
-        let has_ring = reader.rings.lock().values().all(Option::is_some);
-        assert_eq!(is_cached(0), !has_ring);
+        assert!(!is_cached(0));
         reader.read_range(&file, 0..100).await.unwrap();
         assert!(is_cached(0));
         assert!(!is_cached(8192));
