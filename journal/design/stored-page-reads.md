@@ -35,3 +35,59 @@ includes whole images, discards, and the few bytes that a commit fetches.
   storage queue for all of them, so that an overload does not discard reads that are half done.
 - A block that started with an 8 KiB checkpoint used to take 16 KiB of other pages' entries too. A new page now ends any block of
   2 KiB. The file format is unchanged.
+
+## Reading the device
+
+Each worker has an io_uring, and falls back to a thread for each read. A process under a seccomp filter does not try io_uring, since a
+filter can end it on `io_uring_setup`. A minimal batched reader with `O_DIRECT`, CRC and copy had cost 6.6 us a read, and foyer 0.22.6
+24 to 34, so no cache library was used.
+
+These are single runs of 4 s on a 32-core AMD EPYC machine whose host withheld about 2 cores. Two page nodes with four workers, 5 GB and
+800 MiB each, served 49,000 fetches/s of uniformly drawn accounts. The figure is all of their CPU time.
+
+| Reads that miss the page cache | us a fetch |
+|---|---|
+| None: computed pages | 24.1 |
+| io_uring, `O_DIRECT` | 46.7 |
+| io_uring, through the page cache | 59.0 |
+| io_uring, `O_DIRECT` unless the block was read within the last 65,000 reads (**chosen**) | 46.8 |
+| The same with `IORING_SETUP_COOP_TASKRUN` | 46.7 |
+| The same at 69,000 fetches/s, which saturated the disk | 45.7 |
+| A thread for each read, through the page cache | 192, and it served only 36,000/s. Threads now use `O_DIRECT` too, which was not measured |
+
+`O_DIRECT` alone would never cache a page after a reboot, although 40 cold replicas fetch the same ones. Caching on the second read
+cost nothing here. Always caching blocks under 8 KiB was tried only beside the commits of the next section, whose load hid any effect.
+
+**The goal of 25 us is missed.** A computed page already costs 24, and the disk adds 23 where the minimal reader needs 6.6. That reader
+had 32 reads in each system call. Here a worker has 6,000 reads a second, so the likely cause is that most of them pay for a submission
+and a wake-up of their own. On a busy Intel machine, with 1.7 GB and 39,000 fetches/s, a fetch took 30 us with four workers on each
+node and 25 to 26 with one. No function has over 6% of the profile.
+
+Zeroing buffers, copying and the bitmap were about 11% of the first profile. Buffers are now reused, and a lone whole image is
+neither copied again nor entered in the bitmap. That change was not measured by itself.
+
+Not tried: holding submissions and completions for about 200 us to batch them, which needs `IORING_SETUP_DEFER_TASKRUN` and adds that
+time to every fetch; and sending connections to fewer workers while the load is low.
+
+## Commits that fetched whole pages
+
+The first run of `payments-stored` was not valid. Commits alone took about 30,000 reads of the disk a second, their p99 was 50 to 96 ms, and
+nearly all queries failed. With 80 MB/s of rewrites added, 24% of commits failed. The host withheld 8 cores, but a quieter run had a
+commit p99 of 28 ms.
+
+The guess had been that commits fetch only a few bytes, which the newest run has. But the primary fetches a page whole from its fourth
+recent miss, and its table remembered 524,288 misses for any size of cache. Each of the 123,000 payers reached four misses, and
+was evicted from the 16,384 frames before its next payment. The table now has about one slot for each frame, which changes nothing from 4 GiB up.
+At a third of the size and 20,000 commits/s, the primary then made 2,800 fetches a second.
+
+It needs so few because a payer recurs within seconds, and the primary's tail of the log still has its balance. With `log_memory=16MiB`
+it makes about 38,000 fetches a second, as at full size, and the page node reads its disk 12,000 times a second beside 10,000 queries/s.
+
+## Results under faults
+
+All on a shared machine with a load average of 35 to 90.
+
+| Test | Before | After |
+|---|---|---|
+| `tests/bugs/manual/saturated_page_disk_fails_commits.py` | 65% of commits fail, and 154 queries/s succeed | None fails, and 1,393 queries/s succeed |
+| 80 MB/s of rewrites for 23 s on 1.7 GB, beside 2,000 payments and 2,000 queries a second, with the log in memory | Not run | No request fails. Query p99 is 8.4 ms, and commit p99 10.4 |
