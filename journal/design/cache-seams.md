@@ -67,6 +67,32 @@ In 30% of the seeds, nodes get a source that replies in every wrong way, and a t
 | `Loaded` omits the later records | 107 |
 | The cache does not enforce the timeout | 238 |
 
+## Cost
+
+Nanoseconds in five alternating runs on an idle 32-vCPU AMD EPYC VM, with no copy source: the median, and the range. Hits are from
+`hit-path --gibibytes 1 --caches porthold --single-thread --runs 2`, and misses from `miss-path`.
+
+| Read | aeea25cb | 53fd38d8 |
+|---|---|---|
+| Hit, uniform | 81 (73 to 119) | 102 (98 to 106) |
+| Hit, Zipf | 75 (71 to 90) | 86 (81 to 93) |
+| Hit, one page | 7.7 (7.7 to 7.9) | 7.8 (7.8 to 7.8) |
+| Batched hit, uniform | 33 (29 to 45) | 37 (32 to 39) |
+| Batched hit, Zipf | 34 (31 to 39) | 33 (32 to 35) |
+| Miss, 1 thread | 1,351 (1,326 to 1,392) | 1,409 (1,286 to 1,468) |
+| Miss, 4 threads | 3,240 (2,945 to 3,712) | 3,623 (2,828 to 3,958) |
+| Miss, 4 threads, shared memory | 3,491 (3,199 to 4,064) | 3,591 (2,933 to 3,615) |
+| Fragment, 1 thread | 682 (629 to 750) | 726 (711 to 808) |
+| Fragment, 4 threads | 1,907 (1,759 to 2,215) | 1,972 (1,515 to 2,199) |
+
+The ranges overlap, but single hits that miss the processor's caches look slower. On a busy machine they did not: 79 ns against 90. Their code had three
+more loads, of the pointer to the control block. A hit now keeps that pointer in a register, which has not been timed on the idle machine.
+
+Splitting the load first cost a fragment about 100 ns on the busy machine, in calls that each copy hundreds of bytes. Those are now inlined, and a source's index is a word.
+
+The new seeds also exposed a flaw in the simulation. A crash dropped relay sockets in an order that depends on process-wide task ids, so seed 400 gave two
+different traces in 24 of 40 runs. A crash now wakes the channels first, and it does so in none.
+
 ## Not done
 
 `FrameReader` still uses acquire loads. Rust guarantees only relaxed ones on a read-only mapping, but a load and a fence would slow hits on ARM,

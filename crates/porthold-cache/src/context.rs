@@ -95,17 +95,6 @@ impl CacheContext {
         if lsn < horizon { Err(Error::TooOld { lsn, horizon }) } else { Ok(()) }
     }
 
-    /// Returns the `page_lsn` that a read at `read_lsn` reports for a page whose last record is at
-    /// `record_lsn`. An import can count as the last change of a page with no record.
-    #[inline(always)]
-    pub(crate) fn resolve_page_lsn(&self, record_lsn: Lsn, read_lsn: Lsn) -> Lsn {
-        if record_lsn > Lsn(0) {
-            return record_lsn;
-        }
-        let min_page_lsn = Lsn(self.frames.control.min_page_lsn.get());
-        if min_page_lsn <= read_lsn { min_page_lsn } else { record_lsn }
-    }
-
     /// Returns the error of a miss at `lsn`, below the page service's `service_horizon`. It is `TooOld`
     /// only once replay has that horizon, so that a hit would fail too (invariant 10).
     pub(crate) async fn wait_for_horizon(

@@ -38,7 +38,7 @@ impl<'a> Snapshot<'a> {
 
     #[inline(always)]
     fn resolve_page_lsn(self, record_lsn: Lsn) -> Lsn {
-        self.cache.context.resolve_page_lsn(record_lsn, self.lsn)
+        self.cache.context.frames.control.resolve_page_lsn(record_lsn, self.lsn)
     }
 
     #[inline(always)]
@@ -48,16 +48,17 @@ impl<'a> Snapshot<'a> {
 
     #[inline(always)]
     fn read_resident(self, page: PageId, offset: usize, output: &mut [u8]) -> Option<Lsn> {
-        if self.lsn < self.cache.context.get_horizon()
+        // Loaded once, because the compiler would load it again after each fence.
+        let frames = &*self.cache.context.frames;
+        if !self.is_inside_page(offset, output.len())
+            || self.lsn.0 < frames.control.horizon.get()
             || self.cache.context.divergence.get_error().is_some()
-            || !self.is_inside_page(offset, output.len())
         {
             return None;
         }
         self.cache.sample.record_read(page);
-        Some(self.resolve_page_lsn(
-            self.cache.context.frames.get_reader().read(page, self.lsn, offset, output)?,
-        ))
+        let record_lsn = frames.get_reader().read(page, self.lsn, offset, output)?;
+        Some(frames.control.resolve_page_lsn(record_lsn, self.lsn))
     }
 
     /// Fills `output` with the bytes of `page` from `offset`, without locking, allocating or waiting.

@@ -1,5 +1,7 @@
 //! The scalars that a reader needs besides the frames.
 
+use porthold_core::Lsn;
+
 use super::state::GENERATION_STEP;
 use super::undo::UndoControl;
 use crate::sync::{AtomicU16, AtomicU32, AtomicU64, CacheAligned};
@@ -38,5 +40,16 @@ impl ControlBlock {
         control.bucket_count.set(1);
         control.generation.set(GENERATION_STEP);
         control
+    }
+
+    /// Returns the `page_lsn` that a read at `read_lsn` reports for a page whose last record is at
+    /// `record_lsn`. An import can count as the last change of a page with no record.
+    #[inline(always)]
+    pub(crate) fn resolve_page_lsn(&self, record_lsn: Lsn, read_lsn: Lsn) -> Lsn {
+        if record_lsn > Lsn(0) {
+            return record_lsn;
+        }
+        let min_page_lsn = Lsn(self.min_page_lsn.get());
+        if min_page_lsn <= read_lsn { min_page_lsn } else { record_lsn }
     }
 }

@@ -92,7 +92,7 @@ impl MissStarter<'_> {
             && let Some(page_lsn) =
                 context.frames.get_reader().read(page, lsn, offset, miss.select_output(output))
         {
-            return Ok(Some(context.resolve_page_lsn(page_lsn, lsn)));
+            return Ok(Some(context.frames.control.resolve_page_lsn(page_lsn, lsn)));
         }
         let is_first_attempt = miss.is_first_attempt();
         context.metrics.add(Counter::Misses, usize::from(is_first_attempt));

@@ -150,7 +150,7 @@ impl PendingRead {
                     miss.select_output(output)
                         .copy_from_slice(&bytes[offset..][..miss.slice.length]);
                     page_lsns[miss.slice_index] =
-                        self.cache.context.resolve_page_lsn(page_lsn, self.lsn);
+                        self.cache.context.frames.control.resolve_page_lsn(page_lsn, self.lsn);
                     continue;
                 }
                 (Outcome::OtherVersion, _) => JoinPolicy::Never,
