@@ -63,6 +63,19 @@ The first heartbeat left 1 s after connecting. In the short test that was inside
 | A rate that the primary announces | Not built. The primary does not see what the link drops |
 | Slow every commit down after `OVERLOADED` | Not built. One dead shard would then hold back the commits of the others |
 
+## The result
+
+`tests/bugs/run` has the short forms. The full size is `client_storm_outlasts_load.py --clients=1400 --seconds=30 --adaptation_seconds=0`: 15,000 payments a second for 30 s,
+and then 2,500. Three runs each, side by side, at a load average of 70 to 90.
+
+| | Timely commits, % of the capacity | Timely from 2 s after the overload, % | Still open after 20 s |
+|---|---|---|---|
+| 0.4.0 | 9.1, 4.6, 7.7 | 0, 0, 0 | 115,000 to 147,000 |
+| Now | 95.6, 94.1, 96.3 | 100, 100, 100, at p99 6 to 20 ms | 0 |
+| RESP pools, for 12 s | 123.0, 123.6, 123.4 | 100, 100, 100 | 0 |
+
+So the library gets 77% of what RESP pools get. Its commands have a tag and a timeout, and it sends two heartbeats a second in each client.
+
 ## Other shapes
 
 Timely commits a second, once settled. All were normal again 2 s after the load fell.
@@ -75,7 +88,7 @@ With 1,400 clients, a queue of 300 ms gave 4,700 and one of 5 ms gave 4,500, bef
 
 ## RESP clients
 
-1,400 connections with one commit in flight each, and the examples' backoff, get 5,900 timely commits a second. Their commands are shorter, and the next one carries the acknowledgement.
+1,400 connections with one commit in flight each, and the examples' backoff, get about 6,000 timely commits a second. Their commands are shorter, and the next one carries the acknowledgement.
 The link drops 2,000 packets a second, and p99 is 1.2 to 2.4 s. They need no help from the node, as long as they limit what is unanswered.
 
 A client that sends without a limit cannot be helped: its commits wait in its own socket, where the node does not see them (`unlimited_pipeline_fills_link`).
@@ -86,6 +99,18 @@ The examples retried every 50 ms, each time on a new connection, and ignored `re
 
 With no primary, each client sent `INFO` and `CLUSTER.NODES` every 20 ms. A longer interval would notice a failover later, so the client now waits in `CLUSTER.WAIT`
 on three nodes. One would do, unless it is paused or cut off together with the primary. A node also learned of a new primary only from its periodic status, up to 200 ms late. It now asks when it replays the new epoch.
+
+`tests/bugs/manual/discovery_floods_replicas.py` kills the primary, and times from the start of `porthold promote` to 2,000 acknowledged commits.
+
+| Clients | Build | Commands a second, heartbeats included | Time in ms: median; worst | Runs |
+|---|---|---|---|---|
+| 100 | 0.4.0 | 9,400 | 238; 300 | 7 |
+| | Now | 494 | 72; 158 | 7 |
+| 1,400 | 0.4.0 | 61,000 to 111,000 | 296; 415 | 5 |
+| | Now | 7,000 to 7,300 | 299; 558 | 5 |
+
+The load average was 65 to 80 on 32 cores, and the times of 1,400 clients in one process varied too much to compare. The script first timed from the moment that the new primary reported its epoch.
+That made the new code look 300 ms slower, since a node now reports its epoch sooner.
 
 A wait that is always open was rejected: a connection with a running command cannot move to another worker, and it delays a shutdown.
 

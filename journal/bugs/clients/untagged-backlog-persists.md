@@ -16,7 +16,7 @@ backlog is served slowly: under about 4,000 commits in half a second. A bulk loa
 | The wait since arrival, for at most the last 4,096 commands | 1 of 4 runs failed. Refusals counted as service, so the backlog was shed in waves |
 | Only started commits count, and the node reads 16 MiB ahead | 2 of 8 failed. The guess that the read-ahead was the limit was wrong: the backlog took over 2 s to arrive, since TCP's acknowledgements queued behind the appends |
 | The duration of the backlog counts, and shedding lasts until 100 ms after the running commits | None of 12 failed. In 3 it began only after 1.75 s, because each gap in the input ended the backlog |
-| A backlog also lasts while 512 commits run | **Chosen.** None of 16 failed. The last success came by 1 s in 9 runs, and by 2.5 s in all |
+| A backlog also lasts while 512 commits run | **Chosen.** None of 16 failed. The last success came by 1 s in 11 runs, and by 2.5 s in all |
 
 In the whole case, the median latency is back under 10 ms within 1 to 2 s, in three runs. On 0.4.0 it was still 2 s after 16 s.
 `redis-cli --pipe` loads 500,000 small commits with no error, as before.

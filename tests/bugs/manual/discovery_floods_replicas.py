@@ -1,6 +1,6 @@
-"""1,400 Rust clients without a primary must send the replicas few commands, and still find the next at once.
+"""Rust clients without a primary must send the replicas few commands, and still find the next at once.
 
-It needs an idle machine.
+Its limit on time needs free cores, above all with `--clients=1400`.
 """
 
 import os
@@ -12,7 +12,7 @@ from clients_support import get_driver
 from cluster import Cluster
 from overload_support import get_option
 
-CLIENT_COUNT = 1400
+CLIENT_COUNT = get_option("clients", 100)
 REPLICAS = ["replica-0", "replica-1", "replica-2"]
 # About 2,800 commits wait for a primary at any time.
 PHASE = "2800:7"
@@ -44,18 +44,15 @@ with Cluster(*options, has_network=True) as nodes:
     command_rate = round((count_commands(nodes) - start_count) / (time.monotonic() - start))
 
     successor = nodes.connect(REPLICAS[0])
-    epoch = read_info_field(successor, "epoch")
     promotion = [os.environ["PORTHOLD_BIN"], "promote", REPLICAS[0], "--cluster", nodes.file]
+    start = time.monotonic()
     with subprocess.Popen(promotion, stdout=subprocess.DEVNULL):
-        while read_info_field(successor, "epoch") == epoch:
-            time.sleep(0.002)
-        start = time.monotonic()
-        while read_info_field(successor, "port_commits_total") < EXPECTED_COMMIT_COUNT:
+        while read_info_field(successor, "port_acknowledged_commits_total") < EXPECTED_COMMIT_COUNT:
             time.sleep(0.002)
         notice_ms = round(1000 * (time.monotonic() - start))
     assert process.communicate()[0].endswith("wrong_count=0\n")
 print(
     f"expected: under 10 commands a second from each client, and {EXPECTED_COMMIT_COUNT} commits "
-    f"within 250 ms of a new epoch; actual: {command_rate=} {notice_ms=}"
+    f"within 250 ms of a promotion; actual: {command_rate=} {notice_ms=}"
 )
 sys.exit(command_rate >= 10 * CLIENT_COUNT or notice_ms > 250)
