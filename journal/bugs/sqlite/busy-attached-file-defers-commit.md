@@ -8,6 +8,7 @@
 - **Fixed later:** A write has no end event if it is the first statement after a change of the trace callback, or a retry. A blob, an untraced write and a retry behind a cursor then
   succeeded uncommitted. In a transaction, its reset undid the writes that had succeeded since, as on a local file. Taking the write lock now
   [requests the end event](../../design/sqlite-commit-timing.md), which resets a busy write in a transaction too.
-- **Limit:** If an explicit transaction already has the write lock, an untraced write that gets `SQLITE_BUSY` calls no method of the file. It behaves as on a local file.
+- **Limit:** If an explicit transaction already has the write lock, an untraced write that gets `SQLITE_BUSY` calls no method of the file. It behaves as on a local file
+  (`tests/bugs/open/untraced_busy_write_undoes_later_writes.py`). A fix would wrap the locks of each attached file, and request the end event when one is busy.
 - **Rejected**, and not built: `query_only` would fail the retry of `BEGIN IMMEDIATE`, and an interrupt would end the connection's other cursors.
 - **Test:** `tests/bugs/fixed/busy_attached_file_defers_commit.py` and `unobserved_busy_write_loses_commit.py`.

@@ -128,6 +128,13 @@ impl RawConnection {
         value != 0
     }
 
+    /// Makes SQLite compile each prepared statement again, as any change of an option does.
+    pub fn expire_statements(self) {
+        let enforces_foreign_keys = self.configure_foreign_keys(None);
+        self.configure_foreign_keys(Some(!enforces_foreign_keys));
+        self.configure_foreign_keys(Some(enforces_foreign_keys));
+    }
+
     /// Returns the error of the connection's last call.
     pub fn get_error(self) -> rusqlite::Error {
         let api = get_api();

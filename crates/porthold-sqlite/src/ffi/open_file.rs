@@ -298,7 +298,7 @@ impl OpenFile {
             && self.session.has_write_lock()
         {
             self.has_failed_write = true;
-            self.get_tracer().into_iter().for_each(Tracer::install_callback);
+            self.guard_uncommitted_pages();
         }
         self.record_early_results();
         let result_code = self.record_hidden_error(&error, code);
@@ -315,8 +315,26 @@ impl OpenFile {
 
     pub fn record_failed_commit(&mut self) {
         self.has_failed_commit = true;
+        self.guard_uncommitted_pages();
+    }
+
+    /// Makes each later statement pass a check: at its start event, or at [`Self::check_pragma`].
+    fn guard_uncommitted_pages(&self) {
         self.get_tracer().into_iter().for_each(Tracer::install_callback);
         self.request_end_events();
+        self.get_connection().expire_statements();
+    }
+
+    /// Keeps a pragma from compiling while it could read an uncommitted header. Its run calls no
+    /// file method, and has no start event after a change of the trace callback.
+    pub fn check_pragma(&mut self) -> VfsResult<()> {
+        if !self.has_uncommitted_pages()
+            || self.get_tracer().is_some_and(|tracer| tracer.is_suspended())
+        {
+            return Ok(());
+        }
+        self.check_earlier_commit()?;
+        Err(VfsError::UncommittedPages)
     }
 
     fn request_end_events(&self) {

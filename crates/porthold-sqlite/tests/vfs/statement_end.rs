@@ -139,3 +139,24 @@ fn failed_commit_of_a_release_leaves_no_transaction_to_retry() {
         scope.spawn(|| check_release(true));
     });
 }
+
+#[test]
+fn untraced_pragma_reads_no_header_of_a_failed_commit() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let _writer = primary.create_accounts(10);
+    let connection = primary.try_connect("&timeout_ms=2000").unwrap();
+    let mut pragma = connection.prepare("PRAGMA user_version").unwrap();
+    let (cursor, _) = Cursor::open(&connection, "SELECT * FROM accounts", 0);
+    primary.log.gates().append.requests.hold_if(is_commit);
+    assert_fails(&connection, "PRAGMA user_version=5", SQLITE_IOERR_FSYNC);
+    for _ in 0..2 {
+        set_trace(&connection, false);
+        let result = pragma.query_row([], |row| row.get::<_, i64>(0));
+        assert_eq!(result.unwrap_err().sqlite_extended_error_code(), Some(SQLITE_IOERR_READ));
+        assert_fails(&connection, "PRAGMA user_version", SQLITE_IOERR_READ);
+    }
+    cursor.close(false);
+    assert_eq!(pragma.query_row([], |row| row.get(0)), Ok(0));
+    primary.log.gates().append.requests.open();
+}
