@@ -294,3 +294,23 @@ The reviewer's own fixes changed six tests, which nobody else has checked yet. A
 | `no_write_joins_an_unfinished_incremental_vacuum` is deleted | `statement_end.rs` requires that the vacuum, and an untraced write behind it, are durable at once |
 | `refuses_a_write_whose_commit_waits_for_an_unfinished_pragma` and `check_interrupts_open_cursors` vacuum an attached database | Its cursor still defers a commit. The assertions remain |
 | `write_cannot_continue_after_its_transaction_was_rolled_back` vacuums in a transaction, and `rolled_back_write_changes_cache` has `autocommit_returning=1` | Only there can those writes be unfinished. The assertions remain, and the first adds `mmap_size=0` |
+
+## Review of the test edits in `a8ddc913`
+
+The reviewer wrote none of them. No Rust test was deleted. Changed signatures, version numbers and the added `new-incarnation` step are not listed.
+The scripts of `manual` have since been deleted, so their verdicts are from reading.
+
+| Edit | Verdict |
+|---|---|
+| `check_clusters_stay_apart` gives the client the copy's own node if neither has an incarnation | **Weaker, and restored.** It hid a commit to the wrong database, which is [now fixed](incarnations.md#two-holes-that-an-independent-test-found). The exception remains only for disks that were copied after 0.5.0 marked them. Those are a second cluster that skipped `new-incarnation`, which must share no address |
+| `marked_copy_at_the_address_of_a_stopped_node_counts_as_down` and `client_of_a_stopped_copy_neither_uses_nor_fails_the_original_at_one_of_its_addresses` create an incarnation | **Weaker, and restored.** Each also runs without one |
+| The scripts about copies get an incarnation from `support.mark_restored` | **Weaker for upgraded data, and restored.** On files without one, `unstarted_copy_commits_to_original`, `copy_redirects_embedded_compute` and, with a later start, `starting_copy_commits_to_original` committed to the original. The `old_` scripts run that form |
+| `marked_copy_disk_stops_original` moves to `fixed` | Fixed only for a copy with an incarnation. The other form is an expected failure again, `old_copy_disk_stops_original` |
+| Six scripts call `forget_restore_lsns` | As strict in what they assert. Each needs a second restore that ends below the first, or that only the log raises, which the recorded LSNs would prevent. In `damaged_restore_disk_stops_start` and `damaged_restore_disk_fails_log` the damaged disk is now of another incarnation, and is not read. The tests of damaged disks in `restores.rs` still compare marks within one |
+| `lost_session_commits_in_failover` and `open_commit_never_settles_after_restore` reopen the client | As strict: the token and the open `Commit` outlive the client. But no test showed that a connected client refuses the restored node. `refuses_another_database_that_has_taken_the_address` now does |
+| `restore_hides_alias` and `early_open_after_restore_hides_alias` update the alias's file | As strict, and necessary. The old compute now differs by its incarnation, so neither compares two logs after the restore. Both also pass on files without one, where they do |
+| `confirms_only_what_every_possible_leader_had` expects 10, not 30 | Stricter. Two disks without a start id may be one |
+| `mark_restored_serves_unfinished_import` requires the reason; `directed.py` accepts only `TOOOLD`; `support.mark_restored` fails if the command does | Stricter |
+| `partly_proxied_node_is_refused` drops the search for the refusal; five scripts wait for readiness or a new message, not for "delete its directory" | As strict. Each verdict is computed as before |
+| `check_damaged_version_4_disk` ends shortly after the node is running | As strict. Its form without an incarnation still fails as expected |
+| `refuses_bad_input_and_then_marks_no_directory` passes `--above` to the new command; `fetch_status` waits for the port | As strict |

@@ -44,7 +44,7 @@ so a running peer shows that the later node is of a copy. Equal counts have no o
 removed a good disk. Peers that merely answer are not enough either: during a restore they have their marks first, and the third disk may be the longest.
 The node never loads the disk, so its term, observation and epochs reach no peer or client.
 
-**`--above` moved to `new-incarnation`, which reads one disk.** The file has to bound the LSNs of the last restore, and `mark-restored` may not write it.
+**`--above` moved to `new-incarnation`, which reads and marks one disk.** The file has to bound the LSNs of the last restore, and `mark-restored` may not write it.
 A bound that is relative to the copy's end would need no disk, but fails if two copies end on different sides of an import's gap.
 
 **The incarnation is in each call's first message, not in every fragment.** A recovering node can then still read the observation of a refused compute,
@@ -58,6 +58,35 @@ The prototype refused a second open at other addresses, which an alias needs. Co
 behind forwarded ports for its original: in 0.4.0, a `DELETE` on that copy emptied the original (`forwarded_copy_commits_to_original`).
 
 **Marks are still compared between log nodes.** Every restore by an earlier release is incarnation 0, and marked disks can be copied again.
+
+## Two holes that an independent test found
+
+**A second restore could skip `new-incarnation`.** `mark-restored` accepted any disk of an earlier incarnation, so the second restore took the first one's
+identity and LSNs. After `--above`, `MIN` with a lost token read 0 instead of `TOOOLD` in every run (`restore_skips_new_incarnation`).
+
+| Option | Result |
+|---|---|
+| Refuse a disk that has served under the file's incarnation | Already so. The disks of the second restore are from before the first |
+| `mark-restored` records each use in the cluster file | Each machine has its own file, and the next distribution erases the record |
+| Recovery requires one mark that `new-incarnation` wrote | Sound, but the error comes only after every node has started |
+| **`new-incarnation` marks its disk, and the file names that node** | Chosen. `mark-restored` refuses any other disk of that node, and a restore needs all three marks |
+
+**A copy that 0.4.0 marked had less protection than under 0.4.0.** Its file and its original's both meant incarnation 0. With one shared log address, each
+cluster's primary committed to the other (balance 70,110 instead of 110, on disks of the real binary), and a SQLite process deleted the original's rows through the copy's file.
+
+| Option | Result |
+|---|---|
+| Such a disk refuses to start until it has an incarnation | The copy's computes still reach the original, and every cluster that was ever restored stops at the upgrade |
+| A file without the key must share two log addresses with the node | Built first. It refused every proxy and alias after the upgrade: 4 scripts failed in that form |
+| The same, but the caller adopts the addresses that two nodes name | A copy that was at one address and later at another collected two votes. With proxies that were redirected at random, 40 of 1,061 commits went to the copy |
+| A caller that has been served must have the node's last marked restore | A follower can serve a page node before the gap of a pending restore. That page node was then refused for good |
+| **Addresses or restore. A vote ends at the next call, and a caller that has been served adopts nothing** | Chosen. Unlike 0.4.0, it needs no further call and no stored addresses |
+
+`init` writes `incarnation = "0"`, so a new database has no address rule. For a file without the key, an embedded compute also compares gaps before it follows
+moved nodes, and a silent log does not count as the open one. `old_copy_support.py` runs any script about copies on such files.
+
+Such a file keeps one limit of 0.4.0: a starting process that finds the other copy at two log addresses uses it. It also has a new one. After two log nodes have moved,
+SQLite cannot open by the outdated file (`old_file_misses_open_compute` and `old_file_waits_for_isolated_node` fail in that form, with an error). The key ends both.
 
 ## Recovery as one function
 
@@ -76,5 +105,5 @@ The rules were predicates between I/O calls in four files. `decide_recovery` now
 
 - [Old log disks](../bugs/restores/old-log-disks-start-new-history.md), while every witness is down, are a cluster that lost power before the commit.
 - A log node that [resumes from a memory snapshot](../bugs/restores/memory-snapshot-is-trusted.md) can be the only node in two quorums.
-- A repeated restore that rolls the cluster file back starts from the same bytes as the first (`rolled_back_cluster_file_reuses_lsns`). One that skips
-  `new-incarnation` does too, since `mark-restored` cannot know that the file's incarnation has been used with other disks.
+- A repeated restore that rolls the cluster file back starts from the same bytes as the first (`rolled_back_cluster_file_reuses_lsns`). So does a
+  second start from copies of disks that were marked and not yet started.

@@ -31,12 +31,17 @@ pub const SQLITE_MAGIC: [u8; 8] = *b"PHSQLITE";
 pub struct ClusterConfig {
     /// The database's identity.
     pub database: DatabaseId,
-    /// Which restored copy of the database this is. `porthold new-incarnation` sets it.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub incarnation: Incarnation,
+    /// Which restored copy of the database this is. `porthold new-incarnation` sets it. A file from
+    /// before 0.5.0 has none: see [`Self::get_incarnation`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub incarnation: Option<Incarnation>,
     /// Where the history of `incarnation` continues. `porthold new-incarnation` sets it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restore_lsns: Option<RestoreLsns>,
+    /// The log node whose disk `porthold new-incarnation` has marked. `mark-restored` gives no other
+    /// disk of that node `incarnation`, so that it serves only one restore.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restore_node: Option<String>,
     /// The number of addressable pages.
     pub page_count: u64,
     /// If set, unwritten pages hold incompressible bytes generated from this seed, not zeros.
@@ -165,9 +170,15 @@ impl NodeConfig {
 }
 
 impl ClusterConfig {
+    /// Returns the incarnation, which is 0 for a file from before 0.5.0. A copy that such a release
+    /// marked has 0 too, so a caller with such a file also presents its log addresses.
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.incarnation.unwrap_or_default()
+    }
+
     /// Returns what every call to a node of this cluster presents.
     pub fn get_identity(&self) -> DatabaseIdentity {
-        DatabaseIdentity { database: self.database, incarnation: self.incarnation }
+        DatabaseIdentity { database: self.database, incarnation: self.get_incarnation() }
     }
 
     /// Returns whether every port uses TLS. With `credentials`, only `tls = false` turns it off.

@@ -1,6 +1,6 @@
 //! The shape of a new cluster, before it has addresses.
 
-use porthold_core::{DatabaseId, Error, Result};
+use porthold_core::{DatabaseId, Error, Incarnation, Result};
 use wildmatch::WildMatch;
 
 use crate::validation::{LOG_NODE_COUNT, MAX_NODE_COUNT};
@@ -121,8 +121,9 @@ impl ClusterSpec {
         }
         let config = ClusterConfig {
             database,
-            incarnation: Default::default(),
+            incarnation: Some(Incarnation::default()),
             restore_lsns: None,
+            restore_node: None,
             page_count: self.page_count,
             fill_seed: self.fill_seed,
             shard_count,

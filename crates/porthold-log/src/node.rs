@@ -72,7 +72,8 @@ pub async fn start_node_with_options(
         Error::Unavailable(format!("cannot listen on {}: {error}", node.address))
     })?;
     let directory = Directory { path: data_directory, database: cluster.database };
-    let (manifest, foreign_incarnation) = open_manifest(&directory, cluster.incarnation, create)?;
+    let (manifest, foreign_incarnation) =
+        open_manifest(&directory, cluster.get_incarnation(), create)?;
     let restart_record = shared_memory_path
         .map(|path| RestartRecord::open(&path, cluster.database))
         .unwrap_or_default();

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from cluster import Cluster
 from sqlite_support import IS_CONTROL
-from support import call_with_retry, kill_nodes, mark_restored, read_number, start_nodes
+from support import call_with_retry, commit_until_refused, kill_nodes, mark_restored, read_number, start_nodes
 
 OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
 
@@ -47,7 +47,7 @@ with Cluster(*OPTIONS).create() as original, Cluster(*OPTIONS) as copy:
     start_cluster(original, original.nodes)
     assert isinstance(send_payment(original, "third", 1), int)
     copy.start_node("primary", "--cold")
-    reply = send_payment(copy, "fourth", 5000)
+    reply = commit_until_refused(copy, "primary", "TXN.COMMIT", "fourth", "ADD", 1, 0, 5000)
     copy.kill_node("primary")
     balance = read_number(original, "primary", 1)
 assert isinstance(balance, int), f"{balance=}"

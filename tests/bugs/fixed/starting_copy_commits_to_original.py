@@ -1,6 +1,6 @@
 """A process that followed a cluster's move sends it the commits of a copy at its old addresses.
 
-The connection to the copy opens 1 s before the copy's nodes start.
+The connection to the copy opens 4 s before the copy's nodes start.
 With --control, the connection to the original is closed before the copy is opened.
 """
 
@@ -53,7 +53,7 @@ def main():
         assert reader.execute("SELECT count(*) FROM accounts").fetchall() == [(2,)]
         if IS_CONTROL:
             reader.close()
-        threading.Timer(1, start_nodes, (copy, copy.nodes)).start()
+        threading.Timer(4, start_nodes, (copy, copy.nodes)).start()
         connection = connect_database(copy.file, "role=primary&takeover=1&timeout_ms=20000")
         assert copy.wait_ready(30) is not None, copy.list_unready()
         connection.execute("DELETE FROM accounts")

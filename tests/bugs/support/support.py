@@ -62,6 +62,17 @@ def call_with_retry(nodes, name, *arguments, timeout=30):
         time.sleep(0.05)
 
 
+def commit_until_refused(nodes, name, *arguments):
+    """Resends a commit until it succeeds, or its reply names the log's refusal of the compute."""
+    deadline = time.monotonic() + 60
+    while True:
+        reply = call_with_retry(nodes, name, *arguments, timeout=3)
+        is_refused = isinstance(reply, cluster.ReplyError) and "incarnation" in reply
+        if isinstance(reply, int) or is_refused:
+            return reply
+        assert time.monotonic() < deadline, f"neither committed nor refused: {reply=}"
+
+
 def exit_with_result(has_passed, message):
     print(message)
     sys.exit(0 if has_passed else 1)
@@ -178,9 +189,10 @@ def forget_restore_lsns(nodes):
 
 
 def copy_incarnation(nodes, path):
-    """Gives the application's cluster file `path` the incarnation of `nodes`, after its first restore."""
-    lines = re.findall(r"(?m)^incarnation = .*\n", Path(nodes.file).read_text())
-    Path(path).write_text("".join(lines) + Path(path).read_text())
+    """Gives the application's cluster file `path` the incarnation of `nodes`."""
+    pattern = re.compile(r"(?m)^incarnation = .*$")
+    line = pattern.search(Path(nodes.file).read_text())[0]
+    Path(path).write_text(pattern.sub(line, Path(path).read_text()))
 
 
 def set_clock_offset(nodes, name, offset_seconds):

@@ -141,7 +141,17 @@ impl Nodes {
             let reply = call.replies.wait_for_packet().await.map_err(describe_lost_stream)?;
             return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
         }
-        self.start_call(route, request).await
+        let Some(old_file) = &self.old_file else {
+            return self.start_call(route, request).await;
+        };
+        let index = route % self.addresses.len();
+        let addresses = self.addresses.iter().map(|address| self.transport.apply_redirect(address));
+        request.0.old_file = Some(old_file.lock().start_call(index, addresses.collect()));
+        let answer = self.start_call(route, request).await;
+        if let Err(error) = &answer {
+            old_file.lock().record_error(index, error);
+        }
+        answer
     }
 
     /// Sends `request` on a new call by `route`.
@@ -155,7 +165,7 @@ impl Nodes {
         let is_urgent = is_write || request.0.method() == LogMethod::ReadStatus;
         request.0.observation = Some(self.observation.encode());
         request.0.parameters = Some(self.cluster.format_parameters());
-        request.0.incarnation = Some(self.cluster.incarnation.0);
+        request.0.incarnation = Some(self.cluster.get_incarnation().0);
         let (requests, receiver) = mpsc::channel(4);
         requests.try_send(request).expect("the channel is new");
         let mut fragments =

@@ -4,6 +4,7 @@ mod call;
 mod history;
 mod nodes;
 mod observation;
+mod old_file;
 mod repeated_calls;
 mod subscription;
 mod transfers;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::call::Call;
 use super::observation::Observation;
+use super::old_file::OldFile;
 use super::repeated_calls::Matches;
 
 /// What every part of a client shares.
@@ -22,6 +23,8 @@ pub(super) struct Nodes {
     pub cluster: Arc<ClusterConfig>,
     pub transport: Transport,
     pub addresses: Vec<String>,
+    /// Set if the cluster file names no incarnation.
+    pub old_file: Option<Mutex<OldFile>>,
     /// Spreads clients over the nodes.
     spread: usize,
     /// For the calls that any node answers.
@@ -73,6 +76,7 @@ impl Nodes {
         Ok(Self {
             readers: create_failover(names(), &transport, &addresses),
             leader_routes: create_failover(route_names, &transport, &addresses),
+            old_file: cluster.incarnation.is_none().then(|| OldFile::new(addresses.len()).into()),
             cluster,
             transport,
             addresses,
@@ -129,7 +133,7 @@ impl Nodes {
             let database = self.cluster.database;
             return Error::Diverged(format!("its nodes no longer have database {database}"));
         } else if is_incarnation_mismatch(&error) && !self.observation.get_lineage().is_empty() {
-            let incarnation = self.cluster.incarnation;
+            let incarnation = self.cluster.get_incarnation();
             return Error::Diverged(format!("a restore has replaced incarnation={incarnation}"));
         }
         error

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use porthold_client::{Commit, Deadline, Error, Lsn, PageId, Session};
+use porthold_core::Incarnation;
 use tokio::join;
 
 use crate::mock::{MockCluster, wait_until};
@@ -116,20 +117,22 @@ async fn a_commit_that_is_never_sent_fails_plainly() {
 
 #[tokio::test]
 async fn refuses_another_database_that_has_taken_the_address() {
-    let mut cluster = MockCluster::start(1).await;
-    let (client, session) = (cluster.connect_client().await, Session::default());
-    let (mut commit, deadline) = (create_commit(), Deadline::now() + Duration::from_secs(3));
-    let (result, ()) = join!(client.commit_until(&session, &mut commit, deadline), async {
-        let request = cluster.receive_request().await;
-        cluster.lock_state().nodes[0].database = 0xbb;
-        request.close_connection();
-    });
-    assert!(!cluster.has_request());
-    let text = result.unwrap_err().to_string();
-    assert!(
-        text.contains(&format!("database={:032x} incarnation=0, not database={:032x}", 0xbb, 0)),
-        "{text}"
-    );
+    for (database, incarnation) in [(0xbb, Incarnation(0)), (0, Incarnation(1 << 48))] {
+        let mut cluster = MockCluster::start(1).await;
+        let (client, session) = (cluster.connect_client().await, Session::default());
+        let (mut commit, deadline) = (create_commit(), Deadline::now() + Duration::from_secs(3));
+        let (result, ()) = join!(client.commit_until(&session, &mut commit, deadline), async {
+            let request = cluster.receive_request().await;
+            cluster.lock_state().nodes[0].database = database;
+            cluster.lock_state().nodes[0].incarnation = incarnation;
+            request.close_connection();
+        });
+        assert!(!cluster.has_request());
+        let text = result.unwrap_err().to_string();
+        let expected =
+            format!("database={database:032x} incarnation={incarnation}, not database={:032x}", 0);
+        assert!(text.contains(&expected), "{text}");
+    }
 }
 
 #[tokio::test]

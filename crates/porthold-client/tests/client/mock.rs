@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use porthold_client::{Client, ClientOptions, NodeAddress, PageId, Slice};
+use porthold_core::Incarnation;
 use porthold_protocol::resp::{RequestParser, RespBuffer};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,6 +29,7 @@ pub struct MockNode {
     pub transfer_time: Option<Duration>,
     pub connection_count: usize,
     pub database: u128,
+    pub incarnation: Incarnation,
     /// The index and epoch of the primary that it reports instead of the current one.
     pub stale_primary: Option<(usize, u64)>,
     /// The `CLUSTER.NODES` requests that it has received.
@@ -237,8 +239,8 @@ fn answer_control_command(state: &MockState, index: usize, name: &str) -> Option
             let worker_count = state.nodes[index].transfer_time.map_or(WORKER_COUNT, |_| 1);
             let text = format!(
                 "node:node-{index}\r\nworkers:{worker_count}\r\nrole:{role}\r\n\
-                 database:{:032x}\r\nincarnation:0\r\nepoch:{epoch}",
-                state.nodes[index].database
+                 database:{:032x}\r\nincarnation:{}\r\nepoch:{epoch}",
+                state.nodes[index].database, state.nodes[index].incarnation
             );
             reply.put_bulk(text.as_bytes());
         }

@@ -39,7 +39,7 @@ impl ShardListing {
             });
         let epoch_id = log.get_lineage().find_epoch_id(lsn)?;
         let database = cluster.config.database.0.to_le_bytes().to_vec().into();
-        let incarnation = cluster.config.incarnation.0;
+        let incarnation = cluster.config.get_incarnation().0;
         let shard =
             ShardName { database, incarnation, shard, shard_count: cluster.config.shard_count };
         Ok(Self { copies: copies.collect::<Result<_>>()?, lsn, epoch_id, shard })

@@ -100,7 +100,7 @@ pub(super) async fn encode_message(
         is_disk_low: shared.is_disk_low.load(Ordering::Relaxed),
         committed_lsn,
         restore: shared.get_restore(),
-        incarnation: shared.cluster.incarnation.0,
+        incarnation: shared.cluster.get_incarnation().0,
         ..RaftMessage::default()
     };
     shared.flow_control.annotate_message(&mut header);

@@ -33,7 +33,7 @@ pub(crate) async fn fetch_snapshot(
     let database = shared.cluster.database;
     let request = LogSnapshotRequest {
         database: encode_database(database),
-        incarnation: shared.cluster.incarnation.0,
+        incarnation: shared.cluster.get_incarnation().0,
         present_files: present_files.clone(),
     };
     // The packets of the files have empty headers.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use porthold_core::{Error, Incarnation, LogService, Lsn};
 use tokio::time::sleep;
 
-use crate::cluster::{NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline};
+use crate::cluster::{CLIENT, NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline};
 use crate::recovery::assert_refuses_service;
 use crate::restores::{
     check_reads, list_gaps, mark_disk, restart_with_marks, restore_damaged_disk, restore_disks,
@@ -14,8 +14,8 @@ use crate::restores::{
 
 /// Changes the cluster file as `porthold new-incarnation` does.
 pub fn create_incarnation(cluster: &mut TestCluster) {
-    let previous = cluster.config.incarnation;
-    cluster.config.incarnation = previous.create_successor(previous, rand::random()).unwrap();
+    let previous = cluster.config.get_incarnation();
+    cluster.config.incarnation = Some(previous.create_successor(previous, rand::random()).unwrap());
 }
 
 /// Returns the manifests that nodes have set aside.
@@ -38,7 +38,7 @@ async fn foreign_disk_is_set_aside_and_rebuilt_only_while_both_peers_run() {
         let originals = save_disks_at(&mut cluster, commits[0].1).await;
         create_incarnation(&mut cluster);
         let foreign = save_rebuilt_disk(&mut cluster, 1 << 41).await;
-        cluster.config.incarnation = Incarnation::default();
+        cluster.config.incarnation = Some(Incarnation::default());
         restore_disks(&cluster, &originals);
         cluster.start_all().await;
         commits.extend(write_commits(&cluster, 1).await);
@@ -70,18 +70,18 @@ async fn stale_cluster_file_changes_no_disk() {
     restart_with_marks(&mut cluster, 1 << 40).await;
     let commits = write_commits(&cluster, 1).await;
     save_disks_at(&mut cluster, commits[0].1).await;
-    let current = cluster.config.incarnation;
+    let current = cluster.config.get_incarnation();
     for stale_count in 1..=NODE_COUNT {
         let stale_indexes = Vec::from_iter(0..stale_count);
         let read_manifests = |cluster: &TestCluster| {
             Vec::from_iter(stale_indexes.iter().map(|&index| read_manifest_bytes(cluster, index)))
         };
         let expected = read_manifests(&cluster);
-        cluster.config.incarnation = Incarnation::default();
+        cluster.config.incarnation = Some(Incarnation::default());
         for &index in &stale_indexes {
             cluster.start_node(index).await;
         }
-        cluster.config.incarnation = current;
+        cluster.config.incarnation = Some(current);
         cluster.start_all().await;
         sleep(REFUSAL_PERIOD).await;
         cluster.stop_all().await;
@@ -106,6 +106,19 @@ async fn restore_waits_for_the_mark_of_a_disk_of_the_earlier_incarnation() {
     cluster.start_all().await;
     assert_eq!(list_gaps(&cluster).await, [(end_lsn.0, 1 << 40)]);
     assert!(list_foreign_manifests(&cluster).is_empty());
+}
+
+#[tokio::test]
+async fn client_without_an_incarnation_uses_proxies_once_two_nodes_agree() {
+    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
+    let (_, end_lsn) = write_commits(&cluster, 1).await[0];
+    cluster.config.incarnation = None;
+    for index in 0..NODE_COUNT {
+        cluster.misdirect_link(CLIENT, index, index);
+    }
+    cluster.stop_node(0).await;
+    let status = cluster.connect("reader").read_status(create_deadline()).await;
+    assert_eq!(status.unwrap().end_lsn, end_lsn);
 }
 
 #[tokio::test]

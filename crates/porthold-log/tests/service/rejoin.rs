@@ -240,7 +240,7 @@ async fn marked_disks_wait_for_the_third_mark() {
     cluster.stop_all().await;
     for index in [1, 2] {
         let disk = RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
-        disk.unwrap().write_mark(cluster.config.incarnation, Lsn(1 << 40)).unwrap();
+        disk.unwrap().write_mark(cluster.config.get_incarnation(), Lsn(1 << 40)).unwrap();
         cluster.start_node(index).await;
     }
     assert_refuses_service(&cluster, &[1, 2]).await;
@@ -251,7 +251,7 @@ async fn two_current_disks_continue_their_history_and_a_marked_third_waits() {
     let mut copy = OldCopy::create(false).await;
     let cluster = &mut copy.cluster;
     let disk = RestoredDisk::open(&cluster.locate_directory(0), cluster.config.database);
-    disk.unwrap().write_mark(cluster.config.incarnation, Lsn(1 << 40)).unwrap();
+    disk.unwrap().write_mark(cluster.config.get_incarnation(), Lsn(1 << 40)).unwrap();
     cluster.start_node(1).await;
     cluster.start_node(2).await;
     cluster.wait_until_running().await;

@@ -34,7 +34,7 @@ use crate::recovery::assert_refuses_service;
 
 pub fn mark_disk(cluster: &TestCluster, index: usize, above_lsn: u64) {
     let disk = RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
-    disk.unwrap().write_mark(cluster.config.incarnation, Lsn(above_lsn)).unwrap();
+    disk.unwrap().write_mark(cluster.config.get_incarnation(), Lsn(above_lsn)).unwrap();
 }
 
 pub async fn restart_with_marks(cluster: &mut TestCluster, above_lsn: u64) {
@@ -138,12 +138,36 @@ async fn copy_cluster(original: &mut TestCluster) -> TestCluster {
     copy
 }
 
-#[tokio::test]
-async fn marked_copy_at_the_address_of_a_stopped_node_counts_as_down() {
+/// Gives the client and every node one cluster file from before 0.5.0.
+fn remove_incarnation(cluster: &mut TestCluster) {
+    cluster.config.incarnation = None;
+    cluster.share_addresses();
+}
+
+/// Returns a stopped cluster with one commit, and its unmarked copy. The copy has a new incarnation,
+/// or else both have a cluster file from before 0.5.0.
+async fn create_original_and_copy(has_incarnation: bool) -> (TestCluster, TestCluster) {
     let mut original = TestCluster::start().await;
     write_commits(&original, 1).await;
     let mut copy = copy_cluster(&mut original).await;
-    create_incarnation(&mut copy);
+    if has_incarnation {
+        create_incarnation(&mut copy);
+    } else {
+        remove_incarnation(&mut original);
+        remove_incarnation(&mut copy);
+    }
+    (original, copy)
+}
+
+#[tokio::test]
+async fn marked_copy_at_the_address_of_a_stopped_node_counts_as_down() {
+    for has_incarnation in [true, false] {
+        check_copy_counts_as_down(has_incarnation).await;
+    }
+}
+
+async fn check_copy_counts_as_down(has_incarnation: bool) {
+    let (mut original, mut copy) = create_original_and_copy(has_incarnation).await;
     restart_with_marks(&mut copy, 1 << 45).await;
     assert_eq!(list_gaps(&copy).await.len(), 1);
     original.start_all().await;
@@ -195,10 +219,13 @@ async fn node_at_the_address_of_a_marked_copy_refuses_its_raft_messages() {
 
 #[tokio::test]
 async fn client_of_a_stopped_copy_neither_uses_nor_fails_the_original_at_one_of_its_addresses() {
-    let mut original = TestCluster::start().await;
-    write_commits(&original, 1).await;
-    let mut copy = copy_cluster(&mut original).await;
-    create_incarnation(&mut copy);
+    for has_incarnation in [true, false] {
+        check_client_of_stopped_copy(has_incarnation).await;
+    }
+}
+
+async fn check_client_of_stopped_copy(has_incarnation: bool) {
+    let (mut original, mut copy) = create_original_and_copy(has_incarnation).await;
     restart_with_marks(&mut copy, 1 << 45).await;
     let (config, transport) = (Arc::new(copy.create_config(CLIENT)), Transport::default());
     let connect = || LogClient::new(config.clone(), transport.clone(), "reader").unwrap();
@@ -248,8 +275,8 @@ async fn check_clusters_stay_apart(mut original: TestCluster, mut copy: TestClus
     let end_lsn = original.get_status(0).lsn;
     copy.stop_all().await;
     copy.reassign_address(0, &original);
-    if copy.config.incarnation == original.config.incarnation {
-        // Only log nodes compare marks, so a client keeps the address of the copy's own node.
+    if copy.config.incarnation.is_some() && copy.config.incarnation == original.config.incarnation {
+        // Only log nodes distinguish a copy that has skipped `new-incarnation`.
         copy.misdirect_link(CLIENT, 0, 0);
     }
     copy.start_node(1).await;
@@ -269,12 +296,9 @@ async fn check_clusters_stay_apart(mut original: TestCluster, mut copy: TestClus
 #[tokio::test]
 async fn running_copy_leaves_a_node_of_its_restored_original_unchanged() {
     for has_incarnations in [true, false] {
-        let mut original = TestCluster::start().await;
-        write_commits(&original, 1).await;
-        let mut copy = copy_cluster(&mut original).await;
+        let (mut original, copy) = create_original_and_copy(has_incarnations).await;
         if has_incarnations {
             create_incarnation(&mut original);
-            create_incarnation(&mut copy);
         }
         for index in 0..NODE_COUNT {
             mark_disk(&original, index, 1 << 40);
@@ -287,12 +311,7 @@ async fn running_copy_leaves_a_node_of_its_restored_original_unchanged() {
 #[tokio::test]
 async fn recovering_copy_ignores_a_node_of_its_original() {
     for has_incarnation in [true, false] {
-        let mut original = TestCluster::start().await;
-        write_commits(&original, 1).await;
-        let mut copy = copy_cluster(&mut original).await;
-        if has_incarnation {
-            create_incarnation(&mut copy);
-        }
+        let (original, copy) = create_original_and_copy(has_incarnation).await;
         (0..NODE_COUNT).for_each(|index| mark_disk(&copy, index, 1 << 45));
         check_clusters_stay_apart(original, copy).await;
     }
@@ -300,12 +319,18 @@ async fn recovering_copy_ignores_a_node_of_its_original() {
 
 #[tokio::test]
 async fn two_copies_of_marked_disks_stay_apart() {
-    let mut original = TestCluster::start().await;
-    write_commits(&original, 1).await;
-    original.stop_all().await;
-    (0..NODE_COUNT).for_each(|index| mark_disk(&original, index, 1 << 45));
-    let copy = copy_cluster(&mut original).await;
-    check_clusters_stay_apart(original, copy).await;
+    for has_incarnation in [true, false] {
+        let mut original = TestCluster::start().await;
+        write_commits(&original, 1).await;
+        original.stop_all().await;
+        (0..NODE_COUNT).for_each(|index| mark_disk(&original, index, 1 << 45));
+        let mut copy = copy_cluster(&mut original).await;
+        if !has_incarnation {
+            remove_incarnation(&mut original);
+            remove_incarnation(&mut copy);
+        }
+        check_clusters_stay_apart(original, copy).await;
+    }
 }
 
 #[tokio::test]
@@ -1061,7 +1086,9 @@ async fn repeated_restore_continues_above_what_the_restart_records_have_seen() {
             cluster.restore_disk(index, copy);
             let disk =
                 RestoredDisk::open(&cluster.locate_directory(index), cluster.config.database);
-            disk.unwrap().write_randomized_mark(cluster.config.incarnation, Lsn(1 << 45)).unwrap();
+            disk.unwrap()
+                .write_randomized_mark(cluster.config.get_incarnation(), Lsn(1 << 45))
+                .unwrap();
         }
         cluster.start_all().await;
         let (_, lsn) = write_commits(&cluster, 1).await[0];

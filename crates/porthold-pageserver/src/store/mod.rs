@@ -347,14 +347,14 @@ impl Store {
         Err(Error::Unavailable(format!(
             "the node at this address has another shard: shard {index} of {shard_count} of \
              database {database} with incarnation={}",
-            self.cluster.incarnation
+            self.cluster.get_incarnation()
         )))
     }
 
     pub fn get_shard_name(&self) -> ShardName {
         let ShardIdentity { database, shard, shard_count } = self.directory.identity;
         let database = database.0.to_le_bytes().to_vec().into();
-        ShardName { database, incarnation: self.cluster.incarnation.0, shard, shard_count }
+        ShardName { database, incarnation: self.cluster.get_incarnation().0, shard, shard_count }
     }
 
     /// Returns the position of the end of each run, and of each that an interrupted import has added.

@@ -16,7 +16,7 @@ use crate::process::refuse;
 
 #[derive(clap::Args)]
 pub struct NewIncarnationArguments {
-    /// The data directory of any one of the restored log nodes. It is only read
+    /// The data directory of any one of the restored log nodes, which is marked too
     directory: PathBuf,
     /// The newest cluster file, which is changed [default: cluster.toml, beside DIRECTORY]
     #[arg(long, value_name = "FILE")]
@@ -38,16 +38,20 @@ pub struct MarkRestoredArguments {
     cluster: Option<PathBuf>,
 }
 
+/// Marks its disk too. A restore needs a mark on every disk, and only this command gives that node's
+/// disk the incarnation. So no incarnation serves a second restore, which could repeat its LSNs.
 pub fn run_new_incarnation(arguments: NewIncarnationArguments) -> Result<()> {
     let (directory, disk) = open_disk(&arguments.directory)?;
     let cluster_file = locate_cluster_file(arguments.cluster, &arguments.directory);
     let cluster = ClusterConfig::load(&cluster_file)?;
     check_database(&directory, &cluster)?;
     let incarnation =
-        cluster.incarnation.create_successor(disk.get_incarnation(), rand::random())?;
+        cluster.get_incarnation().create_successor(disk.get_incarnation(), rand::random())?;
     let lsns = choose_restore_lsns(disk.get_end_lsn(), cluster.restore_lsns, arguments.above)?;
-    write_incarnation(&cluster_file, incarnation, lsns)
+    directory.sync_files()?;
+    write_incarnation(&cluster_file, incarnation, lsns, &directory.node_name)
         .with_context(|| format!("cannot change {}", cluster_file.display()))?;
+    mark_disk(disk, incarnation, lsns)?;
     print_line(format_args!(
         "{} now has incarnation {incarnation}. Copy it to every machine, and then run \
          `porthold mark-restored` for each log node",
@@ -68,22 +72,28 @@ pub fn run_mark_restored(arguments: MarkRestoredArguments) -> Result<()> {
     };
     for (directory, disk) in &disks {
         check_database(directory, &cluster)?;
-        check_markable(directory, disk, cluster.incarnation, lsns)?;
+        check_markable(directory, disk, &cluster, lsns)?;
         directory.sync_files()?;
     }
     for (directory, disk) in disks {
         let end_lsn = disk.get_end_lsn();
-        if lsns.min == lsns.max {
-            disk.write_mark(cluster.incarnation, lsns.min)?;
-        } else {
-            disk.write_randomized_mark(cluster.incarnation, lsns.min)?;
-        }
+        mark_disk(disk, cluster.get_incarnation(), lsns)?;
         print_line(format_args!("Marked {}, which ends at LSN {end_lsn}", directory.node_name));
     }
     print_line(format_args!(
         "Once every log node is marked and started, incarnation {} continues above LSN {}",
-        cluster.incarnation, lsns.min
+        cluster.get_incarnation(),
+        lsns.min
     ));
+    Ok(())
+}
+
+fn mark_disk(disk: RestoredDisk, incarnation: Incarnation, lsns: RestoreLsns) -> Result<()> {
+    if lsns.min == lsns.max {
+        disk.write_mark(incarnation, lsns.min)?;
+    } else {
+        disk.write_randomized_mark(incarnation, lsns.min)?;
+    }
     Ok(())
 }
 
@@ -110,17 +120,24 @@ fn check_database(directory: &StoppedDirectory, cluster: &ClusterConfig) -> Resu
 fn check_markable(
     directory: &StoppedDirectory,
     disk: &RestoredDisk,
-    incarnation: Incarnation,
+    cluster: &ClusterConfig,
     lsns: RestoreLsns,
 ) -> Result<()> {
     let name = &directory.node_name;
     let advice = "run `porthold new-incarnation` with its directory, and then mark every log node";
+    let incarnation = cluster.get_incarnation();
     let disk_incarnation = disk.get_incarnation();
     let is_repeated = disk_incarnation == incarnation && disk.has_pending_mark();
     if !(disk_incarnation < incarnation || is_repeated) {
         return Err(refuse(format!(
             "{name} has incarnation={disk_incarnation}, and the cluster file's {incarnation} is not \
              later: {advice}"
+        )));
+    }
+    if !is_repeated && cluster.restore_node.as_ref() == Some(name) {
+        return Err(refuse(format!(
+            "incarnation={incarnation} was created for another disk of {name}, and each restore \
+             needs its own: {advice}"
         )));
     }
     // `new-incarnation` has read one disk, and this one may be longer.
@@ -158,14 +175,20 @@ fn choose_restore_lsns(
     Ok(RestoreLsns { min, max })
 }
 
-/// Replaces the two keys atomically and durably. The file keeps its comments, owner and mode.
-fn write_incarnation(path: &Path, incarnation: Incarnation, lsns: RestoreLsns) -> Result<()> {
+/// Replaces the three keys atomically and durably. The file keeps its comments, owner and mode.
+fn write_incarnation(
+    path: &Path,
+    incarnation: Incarnation,
+    lsns: RestoreLsns,
+    node_name: &str,
+) -> Result<()> {
     let path = fs::canonicalize(path)?;
     let metadata = path.metadata()?;
     let mut document: DocumentMut = fs::read_to_string(&path)?.parse()?;
     let bounds = [("min", i64::try_from(lsns.min.0)?), ("max", i64::try_from(lsns.max.0)?)];
     document["incarnation"] = value(incarnation.to_string());
     document["restore_lsns"] = value(InlineTable::from_iter(bounds));
+    document["restore_node"] = value(node_name);
     write_file(&path, document.to_string().as_bytes(), true)?;
     fs::set_permissions(&path, metadata.permissions())?;
     Ok(chown(&path, Some(metadata.uid()), Some(metadata.gid()))?)

@@ -135,7 +135,7 @@ async fn serve_node(
     tracing::info!(
         node = node.name,
         database = %cluster.database,
-        incarnation = %cluster.incarnation,
+        incarnation = %cluster.get_incarnation(),
         version = env!("CARGO_PKG_VERSION"),
         address,
         admin_address,
@@ -205,10 +205,10 @@ fn reload_addresses(
         initial.database
     );
     ensure!(
-        current.incarnation == initial.incarnation,
+        current.get_incarnation() == initial.get_incarnation(),
         "it has incarnation={}, expected {}: a restore needs a restart",
-        current.incarnation,
-        initial.incarnation
+        current.get_incarnation(),
+        initial.get_incarnation()
     );
     ensure!(
         current.shard_count == initial.shard_count,

@@ -154,7 +154,9 @@ fn refuses_bad_input_and_then_marks_no_directory() {
     workspace.assert_refused(MARK_ALL, "run `porthold new-incarnation` first");
     workspace.assert_refused(&format!("{NEW_INCARNATION} --above 1"), "--above must be from");
     workspace.assert_refused(&format!("{NEW_INCARNATION} --above 9007199254740992"), "2^53");
+    assert_eq!(read_manifest(), expected);
     workspace.run(&format!("{NEW_INCARNATION} --above 1000000"));
+    let expected = read_manifest();
     workspace.assert_refused(&format!("{NEW_INCARNATION} --above 1000000"), "would repeat LSNs");
     for (arguments, message) in [
         ("missing", "is not a node's directory"),

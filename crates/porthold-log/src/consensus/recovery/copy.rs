@@ -210,7 +210,7 @@ pub(super) async fn copy_log(
     check_space(previous_index >= through_index)?;
     let request = LogEntriesRequest {
         database: encode_database(database),
-        incarnation: shared.cluster.incarnation.0,
+        incarnation: shared.cluster.get_incarnation().0,
         previous_index,
         previous_term,
         through_index,

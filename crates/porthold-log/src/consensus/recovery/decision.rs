@@ -82,7 +82,7 @@ fn check_rules(input: &RecoveryInput) -> Result<Decision, Refusal> {
         if absence.is_none() && peers.iter().all(|peer| !peer.summary.is_recovering) {
             return Ok(Decision::SetDiskAside);
         }
-        let file = input.cluster.incarnation;
+        let file = input.cluster.get_incarnation();
         return Err(Refusal::ForeignDisk { disk: Incarnation(disk), file });
     }
     if absence.is_none() {
@@ -131,7 +131,7 @@ fn find_best_summary<'a>(nodes: &[&'a NamedSummary]) -> &'a LogSummary {
 fn select_peers<'a>(
     input: &RecoveryInput<'a>,
 ) -> Result<(Vec<NamedSummary<'a>>, Option<String>), Refusal> {
-    let file = input.cluster.incarnation;
+    let file = input.cluster.get_incarnation();
     let mut peers = Vec::new();
     let mut absence = None;
     let mut superseded = None;

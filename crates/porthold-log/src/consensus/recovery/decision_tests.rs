@@ -167,7 +167,7 @@ fn create_answer(node_id: u64, peer: Peer, record: Record) -> Result<LogSummary,
 
 fn create_cluster() -> ClusterConfig {
     let cluster = ClusterSpec::default().build_placeholder_config(DatabaseId(1)).unwrap();
-    ClusterConfig { incarnation: Incarnation(CURRENT), ..cluster }
+    ClusterConfig { incarnation: Some(Incarnation(CURRENT)), ..cluster }
 }
 
 fn create_input<'a>(cluster: &'a ClusterConfig, case: &Case) -> RecoveryInput<'a> {

@@ -82,7 +82,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
     Ok(LogSummary {
         restore,
         node_id: shared.id,
-        incarnation: shared.cluster.incarnation.0,
+        incarnation: shared.cluster.get_incarnation().0,
         foreign_incarnation,
         start_id,
         peer_start_ids,
@@ -252,8 +252,8 @@ async fn try_recover(
     if shared.has_pending_mark() && ends_inside_import(shared.get_storage()?) {
         return Err(Error::Unavailable(
             "the most up-to-date marked disk holds an unfinished import. Replace one log disk with a \
-             copy from after the import, or all with earlier ones, and run `porthold mark-restored` \
-             on the replaced disks"
+             copy from after the import, or all with earlier ones, and run `porthold new-incarnation` \
+             and `porthold mark-restored` again"
                 .into(),
         ));
     }
@@ -285,7 +285,7 @@ fn set_disk_aside(shared: &Shared, storage: &Storage) -> Result<()> {
         path = %path.display(),
         "the disk was of another incarnation, and is rebuilt. Delete its old files unless you need them"
     );
-    let incarnation = shared.cluster.incarnation.0;
+    let incarnation = shared.cluster.get_incarnation().0;
     let manifest = LogManifest { incarnation, ..LogManifest::default() };
     storage.replace_contents(load_storage(storage.directory.clone(), manifest)?);
     *shared.foreign_incarnation.lock() = None;
@@ -301,7 +301,7 @@ async fn announce_start(shared: &Shared, stubs: &PeerStubs, plan: &JoinPlan) -> 
     try_join_all(plan.peers.iter().map(|peer| {
         let announcement = LogStartAnnouncement {
             database: encode_database(shared.cluster.database),
-            incarnation: shared.cluster.incarnation.0,
+            incarnation: shared.cluster.get_incarnation().0,
             node_id: shared.id,
             start_id,
             to: peer.node_id,
