@@ -91,3 +91,7 @@ All on a shared machine with a load average of 35 to 90.
 |---|---|---|
 | `tests/bugs/manual/saturated_page_disk_fails_commits.py` | 65% of commits fail, and 154 queries/s succeed | None fails, and 1,393 queries/s succeed |
 | 80 MB/s of rewrites for 23 s on 1.7 GB, beside 2,000 payments and 2,000 queries a second, with the log in memory | Not run | No request fails. Query p99 is 8.4 ms, and commit p99 10.4 |
+| 3,000 reads/s on each disk, with 1,000 commits and 14,000 one-page queries offered a second | 84% of commits fail, and 1,100 queries/s succeed | None fails, and 7,526 to 7,826 queries/s succeed, in three runs |
+
+The matrix's `page-disk-bytes` failed two of the four runs that had ideals. In one, the misses had 74% of their ideal, and in an earlier one
+recovery took 4 s. Other tests used the same disk during both, but that was not shown to be the cause.
