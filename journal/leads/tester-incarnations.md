@@ -14,7 +14,7 @@ Every kept commit was readable at its LSN, and its resend returned that LSN. Eve
 | Build | Rounds | Commits | Result |
 |---|---|---|---|
 | `a8ddc913`, never skipping `new-incarnation`; one run had 8 replicas and relays | 128 | 15,718 | No violation |
-| With the fix, also skipping it, with and without `--above` | 103 | 10,176 | No violation |
+| With the fix, also skipping it, with and without `--above`; one run had TLS | 149 | 16,676 | No violation |
 
 **A copy beside its original.** Every port of both clusters was behind a proxy. Every 1 to 4 s, a third of the proxies pointed to the other cluster, and nodes restarted,
 cold or warm. RESP clients and the Rust client made 9,977 commits in 75 rounds, and one SQLite process with both databases open made 5,734 in 83.
@@ -29,6 +29,7 @@ The same ran on a copy that the real 0.4.0 had marked, with the proxies of one l
 - A cluster file with CRLF, a byte order mark, a quoted key or no final newline is changed correctly. It gets LF endings.
 - `up`, `add-replica`, `remove-replica` and `promote` keep the incarnation, also while a restore is pending.
 - A backup of a restored cluster imports with its ids, and a later token gets `TOOOLD`.
+- A copy that 0.4.0 marked takes its own incarnation and keeps its data. Its original keeps its data when its file gets the key.
 - `tests/independent/run` passed.
 
 ## Leads
@@ -42,4 +43,4 @@ The same ran on a copy that the real 0.4.0 had marked, with the proxies of one l
 - Read only: `is_writer_address_unconfirmed` only withholds an address from clients.
 - Read only: a copy's log node that starts with the original's file, and can bind its address, sets its disk aside and joins the original under a name that is in use.
   The disk is renamed, not deleted. If `data` itself is a mount point, that rename fails.
-- Not run: TLS, `faketime`, and a program that embeds a compute without SQLite.
+- Not run: wrong clocks, and a program that embeds a compute without SQLite.
