@@ -46,3 +46,66 @@ These were judged by reasoning, and only the last was built. Hedges alone would 
 is overtaken gets a circuit breaker. It opens when the hedge wins, and not when it is sent: otherwise one session with a token from the future would open every replica's.
 A probe closes it only if its answer is at most 5 ms behind. Without that, a replica that is always 20 ms behind would pass each probe that has an old token.
 Refusals by over half of the replicas are ignored, since a fleet that drops affinity under overload multiplies its fetches (invariant 14).
+
+**A wrong guess.** A responsive owner that has replayed the LSN was at first never hedged. With a replica isolated for 4 s, two queries then failed: it answered their first steps from
+its cache, and could not fetch the last. Such a read is now hedged once, after about 150 ms and only within the budget, since the cause may instead be an overloaded page service.
+
+## Measurements
+
+These runs shared a 32-core Intel machine with a load average of 50 to 115. None was valid, none had a wrong answer, and their latencies mean little. Counts and CPU times are comparable within a table.
+
+`fleet-cache`, one run each. The scaled runs have an eighth of the pages, the cache and the rates, and ran at the same time.
+
+| Routing | Scale | Fetches a query | Busiest replica over the mean | Replica's CPU, us a query |
+|---|---|---|---|---|
+| Home replica | An eighth | 0.528 | 1.01 | 81 |
+| Key | An eighth | 0.020 | 1.01 | 73 |
+| Each step | An eighth | 0.024 | 1.04 | 70 |
+| Key, with a quarter of the warm-up's queries failing for lack of cores | Full | 0.025 | 1.00 | 21 |
+| Key, with a third of the measured queries failing for lack of cores | Full | 0.047, and 0.066 at 2 GiB behind | 1.01 | 14 |
+
+First reads of an account alone cost 0.008 fetches a query at full scale, and 0.004 at an eighth. The rest probably comes from replicas that the scheduler stalled
+for over 5 ms, whose keys then went to a cold successor. That trades fetches for latency, and was not measured by itself.
+
+Four replicas with 10,000 queries a second from 1,000 sessions, and one fault for 4 s, before the fix above. With no fault, p99 was 43 to 126 ms in these runs.
+
+| Fault | Home replica | Key |
+|---|---|---|
+| A replica is paused | p99 374 ms, none fail | p99 91 ms, none fail |
+| A replica is isolated, so it lags behind the tokens | p99 1,000 ms, 8,260 fail | p99 77 ms, 2 fail |
+| A replica is killed | p99 46 ms, none fail | p99 58 ms, none fail |
+
+`cargo run --release -p porthold-routing --example ownership_cost` times the routing itself:
+
+| Replicas | `find_owner` | A client's whole choice |
+|---|---|---|
+| 8 | 41 ns | 101 ns |
+| 40 | 120 ns | 236 ns |
+| 200 | 426 ns | 1,001 ns |
+
+## Routing each step
+
+A query with no key can send each step to the owner of its first page, with `AT` and the LSN of its first step. A step on a hot page stays on the query's replica, which has already replayed that LSN.
+Three pairs of runs each, the two of a pair at the same time:
+
+| Workload | Routing | Fetches a query | Replica's CPU, us a query | Client's CPU |
+|---|---|---|---|---|
+| `scattered-steps` at a quarter of its size and rates | Random replica | 6.7 to 7.1 | 212 to 224 | 72 to 76 |
+| | Each step | 0.20 to 0.28 | 133 to 134 | 95 to 99 |
+| Uniform `payments` queries over 390 million pages, 4 replicas of 128 MiB | Home replica | 5.8 to 5.9 | 115 to 145 | 34 to 45 |
+| | Each step | 5.6 to 5.8 | 117 to 146 | 43 to 54 |
+| The same over 10,000 pages, which fit in each cache | Home replica | 0 | 59 to 79 | 43 to 58 |
+| | Each step | 0.06 to 0.09 | 63 to 84 | 47 to 63 |
+
+It cuts fetches by a factor of 25 where the fleet's memory holds the data and one cache does not. Elsewhere it loses. With uniform reads the client needs 22 to 25% more CPU. Where everything fits,
+a replica has only its own pages cached, so each stall of another costs fetches, and p99 was higher in all three pairs. So it is not the default. A step whose pages are
+scattered is not split among their owners, and gains only for its first page.
+
+## Deliberate breaks
+
+| Break | `chaos-affinity`, 20 s, broken in the library | Simulation, broken in its routed client |
+|---|---|---|
+| The first step drops the session's token | 1,827 session regressions | Seed 5 fails P3 |
+| A step that moves to another replica reads at that one's newest LSN | 190 wrong reads | Seed 6 fails P1 |
+
+The simulation runs the real router, but not the library's hedging, which needs sockets. No seed has an answer that is 100 ms old, so only the router's own tests cover that rule.

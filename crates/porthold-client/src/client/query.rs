@@ -219,6 +219,10 @@ impl Query<'_> {
 
     /// Sends each read to the replica that owns its first page, still at the query's one LSN. It
     /// replaces [`Self::with_key`] and [`Self::prefer_node`].
+    ///
+    /// Use it if a query's pages are unrelated, and the replicas together can cache them but one
+    /// cannot: it then saves most fetches. It is not the default, since it otherwise costs the client
+    /// up to a quarter more CPU time for no gain. See `journal/design/affinity.md`.
     pub fn route_each_step(self) -> Self {
         Self { routing: Routing::EachStep, ..self }
     }
