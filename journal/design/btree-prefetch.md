@@ -52,9 +52,38 @@ Without prefetch, round trips equal needed fetches. Payments has pages of 8 KiB,
 The first replay parsed every leaf, and searched all interior pages for a parent of each root. A week's report, which skips through an
 index, spent 2.7 s in predictions in a test build. Telling a leaf by its depth and stopping at known roots cut that to 1.2 s.
 
+## On a cluster
+
+`benchmark cold` ran on a machine with a load average of 60 to 100, five times for each query with the prefetch (3b224094) and
+three times without (c3a66736). Each run generates its own file. These are medians.
+
+| Query | Before, ms | After, ms | Fetches before | Fetches after |
+|---|---|---|---|---|
+| `lookup` | 32 | 23 | 6 | 6 |
+| `history` | 250 | 36 | 55 | 55 |
+| `join` | 807 | 78 | 216 | 302 |
+| `merchant_total` | 4,919 | 126 | 1,747 | 1,329 |
+| `last_three` | 26 | 24 | 8 | 16 |
+| `day` | 927 | 140 | 1,486 | 1,818 |
+| `top` | 31,382 | 5,307 | 20,837 | 30,461 |
+
+Warm work cost the same. Each figure is the thread's CPU time on in-memory services, as the median of nine pinned processes' best of 25 rounds.
+Processes of one version differed by 15% to 45%. Callgrind would have been exact, but cannot map the cache's address range.
+
+| Work | Before, ms | After, ms |
+|---|---|---|
+| 20,000 point reads | 33.8 | 33.1 |
+| 10 scans of 20,000 rows | 9.8 | 9.8 |
+| 100,000 lookups of a join | 55.5 | 52.5 |
+| 1,000 commits | 14.7 | 15.0 |
+
 ## What stays slow
 
 - That report takes 710 round trips for 15,283 pages, and fetches 1.9 times as many. Each merchant's range ends at a bound that no page shows.
-- A small `LIMIT` is invisible too. From the second row on, it costs up to one first window of fetches that nobody waits for.
+- A small `LIMIT` is invisible too. From the second row on, it costs up to one first window of fetches that nobody waits for:
+  50 fetches where `LIMIT 2` needs 7, and `LIMIT 20` needs 22. A smaller first window costs `join` round trips.
+- A filter on an index's columns that passes every fifth entry breaks the run of adjacent rows: 62 round trips and 390 fetches for 130 pages.
+- `id IN (SELECT ..)` reads its keys from a temporary table, which the VFS does not see: 504 round trips for 562 pages.
+  A large `DELETE` prefetches its table rows but not their index entries: 627 for 1,370.
 - One long overflow chain in scattered pages takes a round trip for each page, since only a page names the next.
 - Keys are compared in ascending `BINARY` order. Lookups in a tree with another order match no loop.
