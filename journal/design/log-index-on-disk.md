@@ -33,6 +33,23 @@ Only the last was built. The others were rejected by estimate.
 - **Damage** rewinds the index to the start of that file, which is the state of a node that has just started. I first planned a third kind of run, "missing", with its own read path and repair.
 - **A disk that is low** keeps its space for the log. Commits stop then too, so 256 MiB of extra memory covers what can still arrive.
 
+## Result
+
+`porthold bench examples/scenarios/long-lag.toml --set fault.2.at=30s --set duration=80s` at 9b9f1b03, on an idle VM with 32 AMD EPYC cores. The run at 2 GiB has `duration=30s`.
+A third run at 10 GiB was ended by its limit of 290 s, with no report. No answer was wrong, and no commit failed.
+
+| Lag | Failed queries, all within 4 s of the restart | Query p99 from 5 s on, ms | Commit p99 then, ms | Log node's peak under the lag, and with catch-up, MiB | Lag after 60 s of catch-up |
+|---|---|---|---|---|---|
+| 2 GiB | 0 | 10 | 13 | 966, 1,064 | |
+| 10 GiB | 4,346 | 184 | 62 | 1,216, 1,252 | 7.3 GiB |
+| 10 GiB | 7,523 | 202 | 35 | 1,174, 1,232 | 7.6 GiB |
+
+The latency at 10 GiB was not profiled. The first suspect is the compute, which inserts the page sets that exceed its budget into the last-written index, under the cache's lock.
+The page service gains about 40 MiB/s beside the commits, so it would need over 4 minutes. A lag that the payments themselves built was not run at this size.
+
+With 2 GB of one-byte changes, on a busy machine, `lag_past_log_index_fails_reads` had no failure in three runs. In the two that recorded it, the index had 1.84 GB,
+a log node peaked at 1,323 MiB, and the page service caught up in 46 and 55 s.
+
 ## A wrong guess
 
 A full index first refused every extension at once. But the node had told its clients that it could reach 16 MiB further, so it refused reads that it had attracted, and
