@@ -112,16 +112,19 @@ impl Compute {
                 return Ok(snapshot);
             }
         }
-        if matches!(position, Position::Min(_)) {
-            // A stale compute answers once it is fresh again, or the read is linearizable.
-            tokio::select! {
-                biased;
-                () = Box::pin(self.shared.wait_until_fresh(deadline)) => self.shared.check_ready()?,
-                outcome = self.shared.wait_for_log_end(deadline) => outcome?,
-            }
-        } else {
+        let Position::Min(token) = position else {
             self.shared.wait_for_log_end(deadline).await?;
+            return Ok(cache.snapshot());
+        };
+        // A stale compute answers once it is fresh again, or the read is linearizable.
+        tokio::select! {
+            biased;
+            () = Box::pin(self.shared.wait_until_fresh(deadline)) => self.shared.check_ready()?,
+            outcome = self.shared.wait_for_log_end(deadline) => outcome?,
         }
-        Ok(cache.snapshot())
+        let snapshot = cache.snapshot();
+        // Replay may have passed the gap of an import meanwhile.
+        self.check_token(token)?;
+        Ok(snapshot)
     }
 }

@@ -14,7 +14,7 @@ use porthold_core::{
 use porthold_net::Transport;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::TransferProgress;
 use super::format::{BACKUP_FORMAT, BackupReader, MAX_RECORD_PAGES, Manifest, is_backup};
@@ -30,6 +30,8 @@ const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 const PRIMARY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps a target shorter than the interval of the log's first commit id file.
 const MAX_UNUSED_LOG_LSN: Lsn = Lsn(1 << 20);
+/// The lowest LSN that any commit can have: an epoch record of 17 bytes, and a commit of 37.
+const MIN_COMMIT_LSN: Lsn = Lsn(54);
 
 /// A checked file to import: a backup, or raw pages.
 #[derive(Debug)]
@@ -269,12 +271,19 @@ impl Cluster {
                         None => (log, status) = self.prepare_restore(&manifest).await?,
                     }
                 };
+                let fence_lsn = writer.start_lsn();
                 let end_lsn = restore_backup(&log, writer, reader, plan, report_progress).await?;
                 let staleness_deadline = Instant::now() + self.config.settings.max_staleness;
                 if let Some(primary) = primary {
                     self.restore_primary(&primary.name).await?;
                 }
-                self.wait_for_computes(end_lsn, staleness_deadline).await;
+                if fence_lsn < MIN_COMMIT_LSN {
+                    self.wait_for_computes(end_lsn, staleness_deadline).await;
+                } else {
+                    // A compute that has not replayed the import would answer a token of the backup's
+                    // source with an unwritten page. Embedded computes cannot be queried.
+                    sleep_until(staleness_deadline).await;
+                }
                 Ok(())
             }
             None => {
@@ -299,11 +308,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until every compute has replayed the import through `end_lsn` or is stopped, or until
-    /// `staleness_deadline`, after which the others refuse `MIN` reads.
-    ///
-    /// The unused database's own LSNs can exceed a token from the backup's source, so a compute that
-    /// has not replayed the import would answer that token with an unwritten page.
+    /// Waits until every compute of the cluster file has replayed the import through `end_lsn` or is
+    /// stopped, or until `staleness_deadline`, after which the others refuse `MIN` reads.
     async fn wait_for_computes(&self, end_lsn: Lsn, staleness_deadline: Instant) {
         let computes = self.list_computes();
         let is_current_or_stopped = |report: &NodeReport| {
