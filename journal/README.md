@@ -10,6 +10,8 @@ An entry describes the code on the day when it was written, so it may name tests
 | [`bugs`](bugs) | One for each bug, by area: [backups](bugs/backups), [cache](bugs/cache), [clients](bugs/clients), [commit ids](bugs/commit-ids), [compute](bugs/compute), [log service](bugs/log-service), [operations](bugs/operations), [page service](bugs/page-service), [restores](bugs/restores), [SQLite](bugs/sqlite) and [tests](bugs/tests) |
 | [`leads`](leads) | What each round of independent testing covered, and what it suspected but did not show |
 
+A script of `tests/bugs/manual` that an entry names may be only in Git: `c3c68338` deleted those whose bug has another test.
+
 Start with [roll-forward](design/roll-forward.md), [the last-written index](design/last-written-index.md) and [the main job](design/main-job.md).
 
 ## Cache

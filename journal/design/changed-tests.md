@@ -314,3 +314,30 @@ The scripts of `manual` have since been deleted, so their verdicts are from read
 | `partly_proxied_node_is_refused` drops the search for the refusal; five scripts wait for readiness or a new message, not for "delete its directory" | As strict. Each verdict is computed as before |
 | `check_damaged_version_4_disk` ends shortly after the node is running | As strict. Its form without an incarnation still fails as expected |
 | `refuses_bad_input_and_then_marks_no_directory` passes `--above` to the new command; `fetch_status` waits for the port | As strict |
+
+## Review of the test edits for lag, stored pages and the pruned scripts
+
+The reviewer wrote none of them. Changed signatures and visibility are not listed.
+
+| Commit and edit | Verdict |
+|---|---|
+| `bcf4f0ba` deletes `refuses_the_intervals_that_the_memory_bound_has_dropped` | Obsolete, and stricter. It required the refusal that was the bug. `index_files.rs` keeps the bound, and requires exact answers beyond it |
+| `bcf4f0ba` deletes the expected failure `index_of_hot_pages_fits_the_sizing_rule` | A narrower promise. The bytes for each change did not fall: the manual now gives up to 90 in files. `hot_pages_and_wide_discards_stay_within_the_memory_bound` bounds the memory for that load, and no test checks the 90 |
+| `bcf4f0ba` caps the index's share of a log node's allowed growth in `porthold bench` | Stricter |
+| `914a872e` moves two `capped_` scripts to `fixed` | Stricter. Their text is unchanged |
+| `6a3aa856` and `78ef322f` read through `PageRead` in the store's tests, and move `leaves_half_of_the_disk_to_demand_reads` | Stricter. Each version is also read as a fragment, and the moved test expects the same counts |
+| `34b422f2` passes a frame count to `spends_its_budget_on_any_page_and_more_only_on_hot_ones` | As strict. It gives the table its earlier size |
+| `f6e46abf`, `21718c11`, `1feac0c8`, `5486f998` and `40bbfaa3` change no existing test | The fix of `40bbfaa3` [was incomplete](../bugs/backups/replica-answers-from-before-import.md#two-more-forms) |
+| `c3c68338` ports scripts to one fixture | As strict. Each keeps its trigger, the timeouts of its verdict, and the verdict. `import_into_empty_directory` now also checks its commit. The scripts that mount over `/etc` or `/sys`, or shape `lo`, no longer create their own namespaces, so run them only with `tests/bugs/run` |
+| `c3c68338` keeps only the raw form of `import_times_out_before_truncation` | As strict for raw pages. A backup has only the unit test `append_waits_for_a_full_log_beyond_log_retention` |
+| `c3c68338` deletes the other scripts of `manual` | No loss for CI, which never ran them. See below |
+
+Ten deleted scripts were compared with the test that their journal entry names.
+
+| Scripts | Verdict |
+|---|---|
+| `changed_since_pays_twice`, `chain_resend_confirms_lost_commit`, `refused_commit_corrupts_database`, `old_backup_future_id_pays_twice` | As strict: the same trigger and result |
+| `forked_workers_share_epoch`, `transient_read_error_discards_shard`, `steady_load_exceeds_documented_disk`, `commit_window_refuses_steady_load` | The test checks the cause, and not the outcome on real processes. Another cause of the same symptom would pass |
+| `rebuild_copies_lost_history`, `wrong_shard_connection_gives_err` | The test checks that the wrong source is refused. It does not check that the node then recovers from the right one, as the script did |
+
+The entries of `blob_close_loses_fts_commit` and `refusal_rolls_back_returning` name tests that [the rewrite of SQLite's commit timing](sqlite-commit-timing.md) has since replaced.
