@@ -7,6 +7,13 @@ use crate::cache::Cache;
 use crate::frames::{FrameReader, NullRecorder};
 
 impl Cache {
+    /// Returns whether a read of `page` at the readable LSN `lsn` would take the hit path. It copies
+    /// nothing, takes no lock, and like [`Self::peek_page`] has no effect.
+    pub fn is_hit(&self, page: PageId, lsn: Lsn) -> bool {
+        let reader = FrameReader::new(&self.0.context.frames, NullRecorder);
+        self.snapshot_at(lsn).is_ok() && reader.read(page, lsn, 0, &mut []).is_some()
+    }
+
     /// Copies `page` as of the lower of `max_lsn` and the visible LSN, if that version is resident and
     /// that LSN is readable. The image is what a [`CopySource`](crate::CopySource) replies with.
     ///

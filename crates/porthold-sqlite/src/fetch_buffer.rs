@@ -126,8 +126,9 @@ impl<'a> Fetches<'a> {
             let read = fetch_page(self.snapshot, (page, 0), &mut image, self.options);
             let mut read = std::pin::pin!(futures::future::maybe_done(read));
             // The fetch is sent first, so that the prediction takes none of the query's time.
-            let _ = futures::poll!(&mut read);
-            if self.is_prediction_due(page) {
+            // The first read of a resident page can leave the hit path too, and needs no fetch.
+            let is_fetching = futures::poll!(&mut read).is_pending();
+            if is_fetching && self.is_prediction_due(page) {
                 self.arrival_count = 0;
                 self.missed_page = Some(page);
                 prefetcher.handle_miss(self);
@@ -202,7 +203,8 @@ impl PageSource for Fetches<'_> {
             if self.prefetches.len() >= MAX_PAGE_COUNT
                 || self.missed_page == Some(page)
                 || self.in_flight_pages.contains(&page)
-                || self.peek_image(page).is_some()
+                || self.images.contains_key(&page)
+                || self.store.compute().cache().is_hit(page, self.get_lsn())
             {
                 continue;
             }

@@ -26,8 +26,11 @@ async fn returns_the_resident_version_at_the_lower_lsn_and_counts_nothing() {
         assert!(fixture.cache.peek_page(PageId(7), max_lsn) == Some(expected));
     }
     assert!(fixture.cache.peek_page(PageId(8), last_lsn).is_none());
+    assert!(fixture.cache.is_hit(PageId(7), first_lsn));
+    assert!(!fixture.cache.is_hit(PageId(8), last_lsn));
     fixture.writer.lock().set_horizon(last_lsn);
     assert!(fixture.cache.peek_page(PageId(7), first_lsn).is_none());
+    assert!(!fixture.cache.is_hit(PageId(7), first_lsn));
     wait_until_idle().await;
     assert_eq!(collect_metrics(), initial_metrics);
 }
