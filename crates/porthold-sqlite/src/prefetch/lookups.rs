@@ -3,6 +3,7 @@
 //! Neither the schema nor the query is known. The loop is inferred from the leaves that were read: it
 //! is the run of adjacent rows in one tree whose values, as keys, lead to another tree's last leaves.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use super::cursors::{Cursor, CursorSet};
@@ -38,6 +39,8 @@ struct Target<'a> {
     level_width: usize,
     /// The searches since the loop began.
     search_count: usize,
+    /// The keys that were compared with `key_ranges`, as a measure of CPU time.
+    tested_key_count: Cell<usize>,
 }
 
 /// For each iteration, a search in a tree.
@@ -66,6 +69,11 @@ pub(super) fn prefetch_lookups(
     missed_root: u32,
     missed_interior: Option<&Path>,
 ) -> bool {
+    if !reader.budget.admit_search() {
+        return false;
+    }
+    let initial_prefetch_count = reader.budget.prefetch_count;
+    let mut key_count = 0;
     let mut sources: Vec<_> = cursors.cursors.iter().collect();
     sources.sort_by_key(|cursor| cursor.scan.start_time);
     let mut has_loop = false;
@@ -81,7 +89,9 @@ pub(super) fn prefetch_lookups(
             found.prefetch_rows(reader);
             has_loop = true;
         }
+        key_count += targets.iter().map(|target| target.tested_key_count.get()).sum::<usize>();
     }
+    reader.budget.record_search(key_count, initial_prefetch_count);
     has_loop
 }
 
@@ -101,6 +111,7 @@ impl<'a> Target<'a> {
             level_width: newest.estimate_level_width(),
             search_count: leaf_count + usize::from(interior.is_some()),
             key_ranges: paths.into_iter().map(Path::get_key_range).collect(),
+            tested_key_count: Cell::new(0),
         })
     }
 
@@ -126,6 +137,7 @@ impl<'a> Target<'a> {
             // An index entry ends with the primary key of its `WITHOUT ROWID` table.
             keys.push((first..row.len()).collect());
         }
+        self.tested_key_count.update(|count| count + row.len() + keys.len());
         keys.retain(|columns| select_key(row, columns).is_some_and(|key| range.contains_key(&key)));
         keys
     }
@@ -139,6 +151,7 @@ impl<'a> Target<'a> {
         let mut match_count = 0;
         for key in rows.map_while(|row| select_key(row, columns)) {
             let Some(range) = self.key_ranges.get(match_count) else { break };
+            self.tested_key_count.update(|count| count + 1);
             if range.contains_key(&key) {
                 match_count += 1;
             } else if match_count < 2 || !self.key_ranges[match_count - 1].contains_key(&key) {

@@ -105,6 +105,11 @@ impl Prefetcher {
         // The next miss replays the missed page, whose content is known by then.
         self.history.drain(..self.history.len() - 1);
 
+        // A large page has several blocks, of which only one has missed so far.
+        if let Some(range) = format.locate_page(missed_page) {
+            source.start_prefetch(range);
+        }
+
         let reader = &mut PageReader::new(*format, source, budget);
         for page in pages {
             reader.budget.record_read(page, false);

@@ -12,13 +12,21 @@ use super::{MAX_WINDOW_BYTES, PageSource};
 const INITIAL_CREDIT: usize = 192;
 const MAX_UNUSED_COUNT: usize = 4096;
 const MAX_PARSED_COUNT: usize = 256;
+/// Searches for a loop pause while they have tested this many keys without starting a prefetch.
+const MAX_UNPRODUCTIVE_KEY_COUNT: usize = 65_536;
+/// What each miss subtracts from that count. A key takes about 0.1 microseconds.
+const KEYS_PER_MISS: usize = 1024;
 
-/// Limits a transaction's unused prefetches to the fetches that it needed, plus [`INITIAL_CREDIT`].
+/// Limits a transaction's unused prefetches to the fetches that it needed, plus [`INITIAL_CREDIT`],
+/// and the CPU time of its searches for a loop.
 #[derive(Default)]
 pub(super) struct Budget {
     /// The pages that were requested and have not been read since.
     unused_pages: FxHashSet<u32>,
     needed_count: usize,
+    /// The prefetches that have started.
+    pub prefetch_count: usize,
+    unproductive_key_count: usize,
 }
 
 impl Budget {
@@ -32,6 +40,21 @@ impl Budget {
     pub fn assume_all_used(&mut self) {
         self.needed_count += self.unused_pages.len();
         self.unused_pages.clear();
+    }
+
+    /// Returns whether the current miss may search for a loop. Call it once for each miss.
+    pub fn admit_search(&mut self) -> bool {
+        self.unproductive_key_count = self.unproductive_key_count.saturating_sub(KEYS_PER_MISS);
+        self.unproductive_key_count < MAX_UNPRODUCTIVE_KEY_COUNT
+    }
+
+    /// Records a search that tested `key_count` keys, and began at `initial_prefetch_count`.
+    pub fn record_search(&mut self, key_count: usize, initial_prefetch_count: usize) {
+        if self.prefetch_count > initial_prefetch_count {
+            self.unproductive_key_count = 0;
+        } else {
+            self.unproductive_key_count += key_count;
+        }
     }
 
     fn has_credit(&mut self) -> bool {
@@ -74,6 +97,7 @@ impl<'a> PageReader<'a> {
             && self.source.start_prefetch(range)
         {
             self.budget.unused_pages.insert(page);
+            self.budget.prefetch_count += 1;
         }
     }
 

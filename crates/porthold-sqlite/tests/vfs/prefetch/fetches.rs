@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use porthold_core::Error;
+use porthold_core::{Error, PAGE_SIZE};
 use rusqlite::Connection;
 use rusqlite::types::Value;
 
@@ -79,4 +79,18 @@ fn rows_of_an_index_are_fetched_concurrently_and_a_failed_prefetch_is_harmless()
     let expected = query_rows(&file.connect(), LOOKUP_QUERY);
     assert_eq!(query.join().unwrap(), expected);
     assert!(requests.get_count() - first_count <= 2 * expected.len() as u64 + 16);
+}
+
+#[test]
+fn blocks_of_one_large_page_are_fetched_concurrently() {
+    let (cluster, _writer, file) = create_databases("PRAGMA page_size=65536");
+    let replica = start_replica(&cluster);
+    let reader = connect_and_prepare(&replica, "");
+    let requests = &replica.pages.gates().requests;
+    requests.hold_all();
+    let sql = "SELECT note FROM orders WHERE id = 777";
+    let query = thread::spawn(move || query_rows(&reader, sql));
+    wait_until(|| requests.get_held_count() == 65_536 / PAGE_SIZE);
+    requests.open();
+    assert_eq!(query.join().unwrap(), query_rows(&file.connect(), sql));
 }

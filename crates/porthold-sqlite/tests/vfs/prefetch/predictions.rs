@@ -152,3 +152,23 @@ fn reads_in_file_order_are_prefetched() {
         assert!(cost.round_trip_count * 100 < cost.needed_count, "{name}: {cost:?}");
     }
 }
+
+/// No loop is found, because `second_key` is past the columns that a key of two values may use.
+/// Each search inspects the outer table's leaf, and tries hundreds of keys for each of its rows.
+#[test]
+fn unproductive_search_for_a_loop_is_not_repeated_on_every_miss() {
+    let flags: String = (0..28).map(|bit| format!("i >> {bit} & 1 AS flag{bit}, ")).collect();
+    let file = LocalFile::create(&format!(
+        "CREATE TEMP TABLE numbers AS
+         WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series LIMIT 20000)
+         SELECT i FROM series;
+         CREATE TABLE facts AS SELECT {flags} {HASH} % 20000 AS second_key FROM numbers LIMIT 500;
+         CREATE TABLE dimensions (first_key, second_key, body, PRIMARY KEY (first_key, second_key))
+         WITHOUT ROWID;
+         INSERT INTO dimensions SELECT 0, i, zeroblob(300) FROM numbers"
+    ));
+    let sql = "SELECT body FROM facts CROSS JOIN dimensions
+               ON first_key = flag27 AND dimensions.second_key = facts.second_key";
+    let cost = replay_reads(&file.bytes, &file.trace_reads(sql, false));
+    assert!(cost.inspection_count * 2 < cost.needed_count, "{cost:?}");
+}

@@ -95,10 +95,12 @@ struct ColdCache {
     /// By page index.
     arrival_times: HashMap<u64, usize>,
     time: usize,
+    inspection_count: usize,
 }
 
 impl PageSource for ColdCache {
     fn read_cached(&mut self, range: Range<u64>) -> Option<Bytes> {
+        self.inspection_count += 1;
         let arrival_time = *self.arrival_times.get(&(range.start / self.page_size))?;
         let bytes = self.bytes.get(range.start as usize..range.end as usize)?;
         (arrival_time <= self.time).then(|| self.bytes.slice_ref(bytes))
@@ -118,12 +120,15 @@ pub struct Cost {
     pub needed_count: usize,
     pub fetch_count: usize,
     pub round_trip_count: usize,
+    /// The cached pages that the predictions read.
+    pub inspection_count: usize,
 }
 
 pub fn replay_reads(bytes: &Bytes, offsets: &[u64]) -> Cost {
     let page_size = FileFormat::parse(bytes).unwrap().page_size;
     let arrival_times = HashMap::from([(0, 0)]);
-    let mut cache = ColdCache { bytes: bytes.clone(), page_size, arrival_times, time: 0 };
+    let mut cache =
+        ColdCache { bytes: bytes.clone(), page_size, arrival_times, time: 0, inspection_count: 0 };
     let mut prefetcher = Prefetcher::default();
     for &offset in offsets {
         prefetcher.record_read(offset);
@@ -138,5 +143,6 @@ pub fn replay_reads(bytes: &Bytes, offsets: &[u64]) -> Cost {
         needed_count: needed.len() - 1,
         fetch_count: cache.arrival_times.len() - 1,
         round_trip_count: cache.time,
+        inspection_count: cache.inspection_count,
     }
 }
