@@ -18,6 +18,9 @@ const MAX_VISIT_TIME_COUNT: usize = 512;
 const MIN_SCAN_LEAF_COUNT: usize = 4;
 /// A scan may skip every other leaf.
 const MAX_SCAN_STRIDE: usize = 2;
+/// It may take longer steps, as lookups of sorted keys do, while its mean step stays below this.
+const MAX_MEAN_STRIDE: usize = 3;
+const MAX_STRIDE_CREDIT: usize = 16;
 
 /// The recent reads of one B-tree. Times count the reads of leaves in all trees.
 pub(super) struct Cursor {
@@ -39,17 +42,27 @@ pub(super) struct Scan {
     pub start_time: u64,
     /// Whether reads since `last_leaf` may have gone unrecorded.
     has_gap: bool,
+    /// By how many leaves the last steps together were shorter than [`MAX_MEAN_STRIDE`] allows.
+    stride_credit: usize,
 }
 
 impl Scan {
     fn new(leaf: Path, start_time: u64) -> Self {
         let direction = Direction::default();
-        Self { last_leaf: leaf, direction, leaf_count: 1, start_time, has_gap: false }
+        Self {
+            last_leaf: leaf,
+            direction,
+            leaf_count: 1,
+            start_time,
+            has_gap: false,
+            stride_credit: 0,
+        }
     }
 
     /// Returns whether `leaf` continues the scan.
     fn try_extend(&mut self, leaf: &Path) -> bool {
-        let max_distance = MAX_SCAN_STRIDE + if self.has_gap { self.leaf_count } else { 0 };
+        let max_stride = MAX_SCAN_STRIDE.max(self.stride_credit);
+        let max_distance = max_stride + if self.has_gap { self.leaf_count } else { 0 };
         for direction in Direction::ALL {
             if (self.leaf_count == 1 || direction == self.direction)
                 && let Some(distance) = self.last_leaf.measure_distance(leaf, direction)
@@ -59,6 +72,8 @@ impl Scan {
                 self.direction = direction;
                 self.leaf_count += distance;
                 self.has_gap = false;
+                let credit = (self.stride_credit + MAX_MEAN_STRIDE).saturating_sub(distance);
+                self.stride_credit = credit.min(MAX_STRIDE_CREDIT);
                 return true;
             }
         }

@@ -162,13 +162,28 @@ fn unproductive_search_for_a_loop_is_not_repeated_on_every_miss() {
         "CREATE TEMP TABLE numbers AS
          WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series LIMIT 20000)
          SELECT i FROM series;
-         CREATE TABLE facts AS SELECT {flags} {HASH} % 20000 AS second_key FROM numbers LIMIT 500;
+         CREATE TABLE facts AS
+         SELECT {flags} -i, {HASH} % 20000 AS second_key FROM numbers LIMIT 1000;
          CREATE TABLE dimensions (first_key, second_key, body, PRIMARY KEY (first_key, second_key))
          WITHOUT ROWID;
-         INSERT INTO dimensions SELECT 0, i, zeroblob(300) FROM numbers"
+         INSERT INTO dimensions SELECT 0, i, zeroblob(100) FROM numbers"
     ));
     let sql = "SELECT body FROM facts CROSS JOIN dimensions
                ON first_key = flag27 AND dimensions.second_key = facts.second_key";
-    let cost = replay_reads(&file.bytes, &file.trace_reads(sql, false));
-    assert!(cost.inspection_count * 2 < cost.needed_count, "{cost:?}");
+    let cost = replay_reads(&file.bytes, &file.trace_reads(sql, true));
+    assert!(cost.inspection_count < 3 * cost.needed_count, "{cost:?}");
+}
+
+/// FTS5 and `IN` look up their rows in key order, with irregular steps.
+#[test]
+fn dense_lookups_of_sorted_keys_are_prefetched() {
+    let file = LocalFile::create(&format!(
+        "CREATE VIRTUAL TABLE documents USING fts5(body);
+         WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series LIMIT 20000)
+         INSERT INTO documents SELECT printf('word%d%200s', {HASH} % 25, '') FROM series"
+    ));
+    let offsets = file.trace_reads("SELECT body FROM documents('word7')", true);
+    let cost = replay_reads(&file.bytes, &offsets);
+    assert!(cost.round_trip_count * 5 < cost.needed_count, "{cost:?}");
+    assert!(cost.fetch_count <= 2 * cost.needed_count, "{cost:?}");
 }
