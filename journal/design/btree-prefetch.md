@@ -77,6 +77,8 @@ Processes of one version differed by 15% to 45%. Callgrind would have been exact
 | 100,000 lookups of a join | 55.5 | 52.5 |
 | 1,000 commits | 14.7 | 15.0 |
 
+An [independent test](../leads/tester-prefetch.md) led to three more changes, and measured a lower priority for prefetches.
+
 ## What stays slow
 
 - That report takes 710 round trips for 15,283 pages, and fetches 1.9 times as many. Each merchant's range ends at a bound that no page shows.
