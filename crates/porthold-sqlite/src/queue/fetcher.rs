@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 
-use porthold_core::{Error, PageId, Priority};
+use porthold_core::{Error, PAGE_SIZE, PageId, Priority};
 use porthold_embed::ReadOptions;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
@@ -24,7 +24,9 @@ pub(super) fn spawn_fetcher(
             let (cache, writer) = (cache.clone(), writer.clone());
             tokio::spawn(async move {
                 let options = ReadOptions { deadline: job.deadline, priority: Priority::Commit };
-                match fetch_page(cache.snapshot(), (page, 0), &mut [0], options).await {
+                // A commit's read of a few bytes may fetch only those, and leave the page uncached.
+                let mut image = vec![0; PAGE_SIZE];
+                match fetch_page(cache.snapshot(), (page, 0), &mut image, options).await {
                     // A stopped queue drops the job, whose caller is gone too.
                     Ok(_) | Err(Error::TooOld { .. }) => drop(writer.send(Message::Run(job))),
                     Err(error) => job.send_reply(Err(error)),
