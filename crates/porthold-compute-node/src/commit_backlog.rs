@@ -12,12 +12,13 @@ const MIN_ALLOWED_WAIT: Duration = Duration::from_millis(375);
 /// Later input counts as having arrived together, at the latest of its times.
 const MAX_CHUNK_COUNT: usize = 1024;
 /// Without a `TIMEOUT`, a commit that waits counts the whole duration of the backlog, but only for about
-/// the last `GROUP_COUNT` groups of `GROUP_COMMITS` started commits. So a bulk load that is served at a
-/// normal rate is never shed, and a slow one is even if most of it still waits at the sender.
-const GROUP_COMMITS: usize = 1024;
+/// the last `GROUP_COUNT` groups of `GROUP_OPERATIONS` started operations. So a bulk load that is served
+/// at a normal rate is never shed, and a slow one is even if most of it still waits at the sender.
+/// Commits are no measure of that rate, since each operation can need a fetch.
+const GROUP_OPERATIONS: usize = 1024;
 const GROUP_COUNT: usize = 4;
-/// A commit counts once more in its group for each such amount.
-const BYTES_PER_COMMIT: usize = 2 << 10;
+/// Each such amount of a request counts as one more operation.
+const BYTES_PER_OPERATION: usize = 2 << 10;
 /// A backlog that is being shed lasts this long after its running commits have ended. Until then
 /// their appends can delay the rest of it in the network.
 const FLUSH_TIME: Duration = Duration::from_millis(100);
@@ -35,7 +36,7 @@ struct Chunk {
 pub(crate) struct CommitBacklog {
     chunks: VecDeque<Chunk>,
     executed_bytes: usize,
-    /// The commits in the current group.
+    /// The operations in the current group.
     started_count: usize,
     /// When each of the last groups started, oldest first.
     group_starts: [Instant; GROUP_COUNT],
@@ -106,12 +107,17 @@ impl CommitBacklog {
     }
 
     /// Records a commit that has started.
-    pub(crate) fn record_start(&mut self, request_bytes: usize, now: Instant) {
+    pub(crate) fn record_start(
+        &mut self,
+        operation_count: usize,
+        request_bytes: usize,
+        now: Instant,
+    ) {
         self.is_shedding = false;
         self.flush_ends_at = None;
-        self.started_count += 1 + request_bytes / BYTES_PER_COMMIT;
-        while self.started_count >= GROUP_COMMITS {
-            self.started_count -= GROUP_COMMITS;
+        self.started_count += operation_count + request_bytes / BYTES_PER_OPERATION;
+        while self.started_count >= GROUP_OPERATIONS {
+            self.started_count -= GROUP_OPERATIONS;
             self.group_starts.rotate_left(1);
             self.group_starts[GROUP_COUNT - 1] = now;
         }
@@ -140,19 +146,22 @@ mod tests {
 
     #[test]
     fn sheds_a_pipeline_without_timeouts_only_if_it_is_served_slowly() {
-        for (rate, request_bytes, expected) in
-            [(10_000, 100, None), (2000, 100, Some(1001)), (2000, 8192, None)]
-        {
+        for (rate, operation_count, request_bytes, expected) in [
+            (10_000, 1, 100, None),
+            (2000, 1, 100, Some(1001)),
+            (2000, 1, 8192, None),
+            (2000, 40, 1500, None),
+        ] {
             let start = Instant::now();
             let mut backlog = CommitBacklog::new(start);
             backlog.record_input(1, start);
             let refused_index = (0..100_000).find(|&index| {
                 let now = start + SECOND * index / rate;
                 let is_refused = backlog.admit_commit(1, None, now).is_none();
-                backlog.record_start(request_bytes, now);
+                backlog.record_start(operation_count, request_bytes, now);
                 is_refused
             });
-            assert_eq!(refused_index, expected, "rate={rate}");
+            assert_eq!(refused_index, expected, "rate={rate} operation_count={operation_count}");
         }
     }
 

@@ -141,7 +141,7 @@ impl<'a> Session<'a> {
         }
         self.counters.increment(Counter::Commits);
         if let Some(backlog) = &mut self.commit_backlog {
-            backlog.record_start(request_bytes, Instant::now());
+            backlog.record_start(transaction.operations.len(), request_bytes, Instant::now());
         }
         let finish_commit =
             move |result| check_commit_token(compute, token, result).map(Outcome::Commit);
