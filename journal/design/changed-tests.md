@@ -341,3 +341,17 @@ Ten deleted scripts were compared with the test that their journal entry names.
 | `rebuild_copies_lost_history`, `wrong_shard_connection_gives_err` | The test checks that the wrong source is refused. It does not check that the node then recovers from the right one, as the script did |
 
 The entries of `blob_close_loses_fts_commit` and `refusal_rolls_back_returning` name tests that [the rewrite of SQLite's commit timing](sqlite-commit-timing.md) has since replaced.
+
+## Review of `dcb2bcd4`
+
+The reviewer wrote none of it. Nobody else has checked the two restorations.
+
+| Edit | Verdict |
+|---|---|
+| `proxied_copy_commits_to_original` and `two_address_copy_commits_to_original` stop at the named refusal | **Weaker, and restored.** They resent for 3 s instead of 60, but no refusal is final. A file without an incarnation is refused with the same word before its caller adopts addresses and is served. They resend for 60 s again, and keep the new requirement that the last reply names the refusal |
+| `starting_copy_commits_to_original` starts the copy after 4 s, not 1 | Stricter, by reading. After 1 s the copy could answer within the probe's timeout of 2 s, so the script missed the branch that takes a silent log for the open one. Without that branch, both delays end in the same comparison of leaders |
+| `refuses_bad_input_and_then_marks_no_directory` reads the manifest again | Necessary, since `new-incarnation` now marks that disk. **Weaker, and restored:** it then compared no unmarked disk. It compares all three, and requires that `new-incarnation` changes only one |
+
+Reading the product's changes found no new loss or wrong answer. `new-incarnation` changes the file before its disk, so a crash between them leaves a node that `mark-restored`
+refuses, and an empty or a current disk of that node leaves the restore without its third mark. One lead was not run: a served caller without an incarnation whose restore
+differs from the node's still passes by its addresses. Only its position then stops it, so the limit for a starting process also applies to one that has seen nothing since the copy was taken.

@@ -50,8 +50,8 @@ A bound that is relative to the copy's end would need no disk, but fails if two 
 **The incarnation is in each call's first message, not in every fragment.** A recovering node can then still read the observation of a refused compute,
 which raises the end of a gap that `--above` made too short.
 
-**Page and compute directories have no incarnation.** They rightly survive a restore, and their epoch ids already prove each position (invariant 12).
-A page node that refused to start under a stale file would also withhold the observation that exposes old log disks.
+**No page or compute directory is refused for its incarnation.** They rightly survive a restore, and their epoch ids already prove each position (invariant 12).
+They record one only [for the log](#page-and-compute-directories).
 
 **SQLite asks which process leads each log.** A status carries a random id of the leader's process and term. Equal ids are one log, through any alias.
 The prototype refused a second open at other addresses, which an alias needs. Comparing the addresses that nodes advertise mistakes an unmarked copy
@@ -87,6 +87,26 @@ moved nodes, and a silent log does not count as the open one. `old_copy_support.
 
 Such a file keeps one limit of 0.4.0: a starting process that finds the other copy at two log addresses uses it. It also has a new one. After two log nodes have moved,
 SQLite cannot open by the outdated file (`old_file_misses_open_compute` and `old_file_waits_for_isolated_node` fail in that form, with an error). The key ends both.
+
+## Page and compute directories
+
+At first only log disks stored the incarnation. A restored log ignores the epochs of other restores, but a log that was never restored cannot recognize them.
+So one page directory of a marked copy failed its original's running log with "lost committed records" (`copy_page_disk_fails_original`).
+
+| Option, by reasoning | Result |
+|---|---|
+| The node refuses a directory of another incarnation | A restore could not use the page directories that were copied with it |
+| The node sets such a directory aside | A stale cluster file would remove a good one |
+| The node reports position 0 | It counts as a witness with an empty disk. Log disks and a cluster file from before a restore then resume the lost history (`stale_file_resumes_old_log_disks`) |
+| One record for the directory, in `last-record` | The first status overwrites it, so the foreign runs are evidence again at the second start |
+| **`last-record` and the runs each have a record. A foreign one makes the node neither evidence nor a witness** | Chosen. A recovering log waits for that shard, and a running log continues |
+
+Only a later or an independent incarnation is foreign. The log of a later one has a gap or a pending mark, so the epochs already exclude an earlier one's positions,
+and a directory that was copied with a restore remains a witness. A missing or damaged record means the cluster file's incarnation, so directories of earlier
+releases behave as before, and a failed write hides no loss. While a mark is pending, a foreign position still raises the end of the gap.
+
+Two cases remain. A copy that an earlier release marked has incarnation 0, so its page directory still fails the original's log. And with a stale file on every node, a log
+that has resumed from before a restore, with a page copy of that time as its witness, is no longer stopped by a late page node of the restore. Those bytes are an original beside its copy.
 
 ## Recovery as one function
 

@@ -1,7 +1,7 @@
 # The tester of incarnations
 
 The subject was `a8ddc913`. Found and fixed: [a second restore that skips `new-incarnation`, and copies that 0.4.0 marked](../design/incarnations.md#two-holes-that-an-independent-test-found).
-Two outages stay open: `copy_page_disk_fails_original` and `old_copy_disk_stops_original`. The changed tests have [their own review](../design/changed-tests.md).
+Of two outages, `copy_page_disk_fails_original` [is fixed](../design/incarnations.md#page-and-compute-directories), and `old_copy_disk_stops_original` stays open. The changed tests have [their own review](../design/changed-tests.md).
 
 ## What held, on real processes
 
@@ -34,7 +34,7 @@ The same ran on a copy that the real 0.4.0 had marked, with the proxies of one l
 
 ## Leads
 
-- A restore that is abandoned after it has served leaves the log `loading` until the computes start with `--cold`. The manual now says so.
+- A restore that is abandoned after it has served leaves the log `loading` until the computes start with `--cold`. That ended when their directories got an incarnation.
 - The log can end a gap above `restore_lsns.max`, if a restart record or a saved cache has seen an import: 201 × 10^12 against 70 × 10^12. The file then does not
   bound that history, so the next restore needs `--above`. Only warm caches made it ascend in the run.
 - The refusal of a compute with a later incarnation is rightly not final. It may reach one node only, or nodes that still have a stale file.

@@ -25,6 +25,11 @@ impl Incarnation {
         self.0 >> RANDOM_BITS
     }
 
+    /// Returns whether `self` is later than `other`, or of an independent restore.
+    pub fn is_foreign_to(self, other: Self) -> bool {
+        self.partial_cmp(&other).is_none_or(Ordering::is_gt)
+    }
+
     /// Returns an incarnation that is later than both `self` and `other`.
     ///
     /// # Errors
@@ -109,6 +114,8 @@ mod tests {
         let second = initial.create_successor(first, 0).unwrap();
         assert!(initial < first && first < second && independent < second);
         assert_eq!(first.partial_cmp(&independent), None);
+        assert!(first.is_foreign_to(initial) && first.is_foreign_to(independent));
+        assert!(!first.is_foreign_to(first) && !first.is_foreign_to(second));
         assert!(Incarnation(u64::MAX).create_successor(initial, 0).is_err());
     }
 

@@ -129,6 +129,9 @@ pub(crate) fn describe_loss(observed_lsn: Lsn, end_lsn: Lsn) -> String {
 impl Shared {
     /// Records the observation of a request. It works during recovery too. A client without the
     /// read-write token is not trusted, and cannot stop the node.
+    ///
+    /// Neither can one whose directory is of a foreign incarnation (invariant 17). It counts as not
+    /// having reported, since the log disks and the cluster file may both be from before its restore.
     pub fn record_observation(
         &self,
         observation: Option<LogObservation>,
@@ -137,8 +140,11 @@ impl Shared {
         let observation = observation.unwrap_or_default();
         let additions = Evidence::decode_observation(&observation);
         let [position, durable] = additions.map(|evidence| evidence.position);
-        let LogObservation { client, is_saved, .. } = observation;
-        if is_trusted {
+        let LogObservation { client, is_saved, is_foreign, .. } = observation;
+        // While a mark is pending, an observation can only raise the end of the gap.
+        if is_trusted && is_foreign && !self.has_pending_mark() {
+            self.observations.reports.lock().remove(&client);
+        } else if is_trusted {
             // In this order, so that recovery sees the LSN of every node that has reported.
             self.add_evidence(additions);
             if self.cluster.nodes.iter().any(|node| node.name == client) {

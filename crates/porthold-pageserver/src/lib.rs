@@ -7,6 +7,7 @@ mod contact;
 mod disk;
 mod fetch;
 mod follower;
+mod incarnation;
 mod listing;
 mod maintenance;
 mod node;

@@ -21,6 +21,7 @@ use tonic::service::Routes;
 use crate::contact::check_log_contact;
 use crate::fetch::FetchHandler;
 use crate::follower::IngestMode;
+use crate::incarnation::read_incarnation;
 use crate::listing::PageLister;
 use crate::maintenance::report_durable_lsn;
 use crate::rebuild::RunSender;
@@ -68,6 +69,10 @@ async fn start_page_node(
     let (path, config) = (data_directory.clone(), cluster.clone());
     let store =
         Arc::new(CurrentStore::new(run_blocking(move || Store::open(&path, config, shard)).await?));
+    let stored_incarnation = read_incarnation(&data_directory, cluster.database);
+    if let (Some(client), Some(incarnation)) = (&log_client, stored_incarnation) {
+        client.set_run_incarnation(incarnation);
+    }
     let node_count = cluster.list_nodes(Role::Page).count() as f64;
     let capacity = cluster.injection.fetch_rate_limit.map(|total| total as f64 / node_count);
     let delay = cluster.injection.fetch_delay;
@@ -82,6 +87,7 @@ async fn start_page_node(
         name: node.name,
         shard,
         data_directory,
+        stored_incarnation: Mutex::new(stored_incarnation),
         transport: transport.clone(),
         log,
         log_client,

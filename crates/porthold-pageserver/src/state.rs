@@ -8,13 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::{Mutex, RwLock};
 use porthold_client::LogClient;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
-use porthold_core::{LogService, Result};
+use porthold_core::{Incarnation, LogService, Result};
 use porthold_net::Transport;
 use porthold_protocol::NodeState;
 use porthold_server::ReadServer;
 use tokio::sync::Notify;
 
 use crate::follower::IngestMode;
+use crate::incarnation::write_incarnation;
 use crate::store::Store;
 
 /// The open store, which recovery replaces.
@@ -35,6 +36,8 @@ pub(crate) struct Shared {
     pub name: String,
     pub shard: u32,
     pub data_directory: PathBuf,
+    /// The incarnation that `data_directory` names.
+    pub stored_incarnation: Mutex<Option<Incarnation>>,
     pub transport: Transport,
     pub log: Arc<dyn LogService>,
     /// `log`, if it is the bundled service, which tells computes whether a shard is down.
@@ -79,6 +82,23 @@ impl Shared {
         let is_serving = *state == NodeState::Running;
         self.log_client.iter().for_each(|client| client.set_serving(is_serving));
         self.server.set_progress(is_serving.then(|| self.store.get().get_progress()));
+    }
+
+    /// Records that the log has confirmed the runs, so that they are of the cluster file's incarnation.
+    /// After an error, the next call writes the file again.
+    pub async fn adopt_incarnation(&self) {
+        // Only the bundled log service has incarnations.
+        let Some(client) = &self.log_client else { return };
+        let identity = self.cluster.get_identity();
+        if *self.stored_incarnation.lock() == Some(identity.incarnation) {
+            return;
+        }
+        client.set_run_incarnation(identity.incarnation);
+        let directory = self.data_directory.clone();
+        match run_blocking(move || write_incarnation(&directory, identity)).await {
+            Ok(()) => *self.stored_incarnation.lock() = Some(identity.incarnation),
+            Err(error) => tracing::debug!(%error, "cannot record the incarnation"),
+        }
     }
 
     /// Closes the store and opens what is durable and intact. Blocks.

@@ -57,7 +57,7 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
             Ok(log_start_lsn) => log_start_lsn,
             // The runs may be the only copy of commits that the log has lost, so they are kept.
             Err(error) => {
-                let reason = format!("{error}. {DIVERGENCE_ADVICE}");
+                let reason = describe_divergence(&shared, &error);
                 tracing::error!("{reason}");
                 *shared.failure.lock() = Some(reason);
                 shared.set_state(NodeState::Failed);
@@ -74,6 +74,17 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
             Some(log_start_lsn) => rebuild_from_peer(&shared, log_start_lsn).await,
             None => drop(shared.damage_count.fetch_add(1, Relaxed)),
         }
+    }
+}
+
+fn describe_divergence(shared: &Shared, error: &Error) -> String {
+    let expected = shared.cluster.get_incarnation();
+    match *shared.stored_incarnation.lock() {
+        Some(stored) if stored != expected => format!(
+            "{error}. Its directory last followed incarnation={stored}, and the cluster file has \
+             incarnation={expected}. {DIVERGENCE_ADVICE}"
+        ),
+        _ => format!("{error}. {DIVERGENCE_ADVICE}"),
     }
 }
 
@@ -110,6 +121,7 @@ async fn wait_for_divergence(shared: &Shared, store: &Store) -> Error {
             Ok(status) => status.retention.horizon,
             Err(error) => return error,
         };
+        shared.adopt_incarnation().await;
         pending_horizons.defer_horizon(log_horizon, shared.cluster.settings.max_staleness);
         let cannot_write = shared.failed_flush_count.load(Relaxed) > 0
             || store.get_flush_delay().is_some()

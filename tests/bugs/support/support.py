@@ -63,14 +63,11 @@ def call_with_retry(nodes, name, *arguments, timeout=30):
 
 
 def commit_until_refused(nodes, name, *arguments):
-    """Resends a commit until it succeeds, or its reply names the log's refusal of the compute."""
-    deadline = time.monotonic() + 60
-    while True:
-        reply = call_with_retry(nodes, name, *arguments, timeout=3)
-        is_refused = isinstance(reply, cluster.ReplyError) and "incarnation" in reply
-        if isinstance(reply, int) or is_refused:
-            return reply
-        assert time.monotonic() < deadline, f"neither committed nor refused: {reply=}"
+    """Resends a commit for 60 s, since no refusal is final. It must succeed, or name the log's refusal."""
+    reply = call_with_retry(nodes, name, *arguments, timeout=60)
+    is_refused = isinstance(reply, cluster.ReplyError) and "incarnation" in reply
+    assert isinstance(reply, int) or is_refused, f"neither committed nor refused: {reply=}"
+    return reply
 
 
 def exit_with_result(has_passed, message):

@@ -20,9 +20,9 @@ use futures::stream::{BoxStream, Stream, StreamExt};
 use porthold_config::{ClusterConfig, Role};
 use porthold_core::{
     ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, DatedIdSearch,
-    Deadline, Epoch, EpochId, Error, IdAgeSet, Lineage, LogBatch, LogIndex, LogPosition,
-    LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest, RecordSource, Result,
-    Shard, ShardBatch, WriterIdentity,
+    Deadline, Epoch, EpochId, Error, IdAgeSet, Incarnation, Lineage, LogBatch, LogIndex,
+    LogPosition, LogService, LogStatus, LogWriter, Lsn, PageChanges, PageChangesRequest,
+    RecordSource, Result, Shard, ShardBatch, WriterIdentity,
 };
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -132,6 +132,12 @@ impl LogClient {
     /// Tells the log that a page node's runs end at `position`, without letting it truncate.
     pub fn observe_durable_position(&self, position: LogPosition) {
         self.nodes.observation.observe_durable_position(position);
+    }
+
+    /// Sets the incarnation that a page node's runs are of, by default the cluster file's. The runs
+    /// of a later or an independent one show nothing about the log.
+    pub fn set_run_incarnation(&self, incarnation: Incarnation) {
+        self.nodes.observation.set_run_incarnation(incarnation);
     }
 
     /// Sets whether the page node that this client reports for serves reads.

@@ -73,6 +73,7 @@ impl Nodes {
         let spread = compute_checksum(prefix.as_bytes()).wrapping_add(number) as usize;
         let names = || cluster.list_nodes(Role::Log).map(|node| node.name.clone());
         let route_names = names().chain(names().map(|name| format!("through {name}")));
+        let incarnation = cluster.get_incarnation();
         Ok(Self {
             readers: create_failover(names(), &transport, &addresses),
             leader_routes: create_failover(route_names, &transport, &addresses),
@@ -81,7 +82,7 @@ impl Nodes {
             transport,
             addresses,
             spread,
-            observation: Arc::new(Observation::new(client)),
+            observation: Arc::new(Observation::new(client, incarnation)),
             divergence_found: Notify::new(),
             statuses: Rounds::default(),
             last_status: Mutex::default(),

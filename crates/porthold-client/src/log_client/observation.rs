@@ -9,24 +9,34 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use porthold_core::{
-    DatabaseId, EpochId, Error, FileFormat, Lineage, LogPosition, Lsn, LsnGaps, Result,
+    DatabaseId, EpochId, Error, FileFormat, Incarnation, Lineage, LogPosition, Lsn, LsnGaps, Result,
 };
 use porthold_protocol::wire::LogObservation;
 use porthold_routing::Rounds;
 
-/// The body is a `u64` LSN and its `u64` epoch id. In version 1 it is the `u64` start of a record
-/// and the record's header.
-const FILE_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGOBS", version: 2 };
+/// The body is a `u64` incarnation, a `u64` LSN and its `u64` epoch id. Version 2 has no incarnation.
+/// In version 1 it is the `u64` start of a record and the record's header.
+const FILE_FORMAT: FileFormat = FileFormat { magic: *b"PHLOGOBS", version: 3 };
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Observation {
     pub client: String,
-    /// The highest position that was reported as durable, in whichever history.
-    durable_position: Mutex<LogPosition>,
+    /// That of the cluster file.
+    incarnation: Incarnation,
+    runs: Mutex<Runs>,
     /// The LSNs whose epochs replies have needed, and the lineage lacked.
     pub(super) missing_lsns: Rounds<Lsn, ()>,
     history: RwLock<History>,
+}
+
+/// What a page node has on its disk.
+#[derive(Clone, Copy, Default)]
+struct Runs {
+    /// The highest position that was reported as durable, in whichever history.
+    position: LogPosition,
+    /// Whether `position` is of a later or an independent incarnation.
+    is_foreign: bool,
 }
 
 #[derive(Debug, Default)]
@@ -37,6 +47,8 @@ struct History {
     forgotten_lsn: Lsn,
     /// The highest position seen. While `lineage` is empty, it is an earlier process's.
     position: LogPosition,
+    /// Whether that earlier process had a later or an independent incarnation.
+    is_saved_position_foreign: bool,
 }
 
 /// Consecutive epochs that the log has sent.
@@ -54,20 +66,22 @@ impl History {
 }
 
 impl Observation {
-    pub fn new(client: &str) -> Self {
-        Self { client: client.into(), ..Self::default() }
+    pub fn new(client: &str, incarnation: Incarnation) -> Self {
+        Self { client: client.into(), incarnation, ..Self::default() }
     }
 
     pub fn encode(&self) -> LogObservation {
-        let durable = *self.durable_position.lock();
+        let runs = *self.runs.lock();
         let history = self.history.read();
+        let is_saved = history.lineage.is_empty();
         LogObservation {
             client: self.client.clone(),
-            durable_lsn: durable.lsn.0,
-            durable_epoch_id: durable.epoch_id.0,
+            durable_lsn: runs.position.lsn.0,
+            durable_epoch_id: runs.position.epoch_id.0,
             epoch_id: history.position.epoch_id.0,
             position_lsn: history.position.lsn.0,
-            is_saved: history.lineage.is_empty(),
+            is_saved,
+            is_foreign: runs.is_foreign || is_saved && history.is_saved_position_foreign,
         }
     }
 
@@ -77,8 +91,17 @@ impl Observation {
 
     /// Records a position that a page node has in its runs.
     pub fn observe_durable_position(&self, position: LogPosition) {
-        let mut highest = self.durable_position.lock();
-        *highest = std::cmp::max_by_key(position, *highest, |position| position.lsn);
+        let mut runs = self.runs.lock();
+        runs.position = std::cmp::max_by_key(position, runs.position, |position| position.lsn);
+    }
+
+    /// Records that a page node's runs are of `incarnation`, and forgets a foreign position.
+    pub fn set_run_incarnation(&self, incarnation: Incarnation) {
+        let mut runs = self.runs.lock();
+        if runs.is_foreign {
+            runs.position = LogPosition::default();
+        }
+        runs.is_foreign = incarnation.is_foreign_to(self.incarnation);
     }
 
     /// Returns the highest LSN that the log has shown to this process.
@@ -165,7 +188,7 @@ impl Observation {
         if let Ok(bytes) = std::fs::read(path)
             && let format = FILE_FORMAT.select_version(&bytes)
             && let Ok(body) = format.decode_file(&bytes, database)
-            && let ([first, second], []) = body.as_chunks()
+            && let ([prefix @ .., first, second], []) = body.as_chunks()
         {
             let [first, second] = [*first, *second].map(u64::from_le_bytes);
             // A record's header starts with its length.
@@ -174,8 +197,11 @@ impl Observation {
             } else {
                 (first, second)
             };
-            self.history.write().position =
-                LogPosition { epoch_id: EpochId(epoch_id), lsn: Lsn(lsn) };
+            let incarnation = prefix.first().map(|bytes| Incarnation(u64::from_le_bytes(*bytes)));
+            let mut history = self.history.write();
+            history.position = LogPosition { epoch_id: EpochId(epoch_id), lsn: Lsn(lsn) };
+            history.is_saved_position_foreign =
+                incarnation.is_some_and(|saved| saved.is_foreign_to(self.incarnation));
         }
     }
 
@@ -189,7 +215,8 @@ impl Observation {
             if std::mem::replace(&mut saved_position, position) == position {
                 continue;
             }
-            let body = [position.lsn.0, position.epoch_id.0].map(u64::to_le_bytes);
+            let body =
+                [self.incarnation.0, position.lsn.0, position.epoch_id.0].map(u64::to_le_bytes);
             let (path, bytes) =
                 (path.clone(), FILE_FORMAT.encode_file(database, body.as_flattened()));
             let write_file = move || {

@@ -149,14 +149,18 @@ fn refuses_bad_input_and_then_marks_no_directory() {
     workspace.commit_addition("primary", PAYER, 1000);
     workspace.assert_refused(MARK_ALL, "is in use by another process");
     workspace.run("down");
-    let read_manifest = || fs::read(workspace.locate("porthold-data/log-0/data/manifest")).unwrap();
-    let expected = read_manifest();
+    let paths = ["log-0", "log-1", "log-2"]
+        .map(|name| workspace.locate(&format!("porthold-data/{name}/data/manifest")));
+    let read_manifests = || paths.each_ref().map(|path| fs::read(path).unwrap());
+    let expected = read_manifests();
     workspace.assert_refused(MARK_ALL, "run `porthold new-incarnation` first");
     workspace.assert_refused(&format!("{NEW_INCARNATION} --above 1"), "--above must be from");
     workspace.assert_refused(&format!("{NEW_INCARNATION} --above 9007199254740992"), "2^53");
-    assert_eq!(read_manifest(), expected);
+    assert_eq!(read_manifests(), expected);
     workspace.run(&format!("{NEW_INCARNATION} --above 1000000"));
-    let expected = read_manifest();
+    // That command marks only the disk of log-0.
+    assert_eq!(read_manifests()[1..], expected[1..]);
+    let expected = read_manifests();
     workspace.assert_refused(&format!("{NEW_INCARNATION} --above 1000000"), "would repeat LSNs");
     for (arguments, message) in [
         ("missing", "is not a node's directory"),
@@ -169,7 +173,7 @@ fn refuses_bad_input_and_then_marks_no_directory() {
     }
     fs::write(workspace.locate("porthold-data/log-2/data/0000000001.segment"), b"").unwrap();
     workspace.assert_refused(MARK_ALL, "is damaged or incomplete");
-    assert_eq!(read_manifest(), expected);
+    assert_eq!(read_manifests(), expected);
 }
 
 #[test]
