@@ -355,3 +355,22 @@ The reviewer wrote none of it. Nobody else has checked the two restorations.
 Reading the product's changes found no new loss or wrong answer. `new-incarnation` changes the file before its disk, so a crash between them leaves a node that `mark-restored`
 refuses, and an empty or a current disk of that node leaves the restore without its third mark. One lead was not run: a served caller without an incarnation whose restore
 differs from the node's still passes by its addresses. Only its position then stops it, so the limit for a starting process also applies to one that has seen nothing since the copy was taken.
+
+## Review of the test edits in `076b8dd2`, `5807cded` and `62683348`
+
+The reviewer wrote none of them. A verdict is from reading, unless it names a run.
+
+| Edit | Verdict |
+|---|---|
+| `evicted_since_id_runs_again` fills the budget and moves to `fixed` | Stricter. It also requires the first LSN, a forgotten UUIDv7's outcome and the budget's refusal |
+| `old_mixed_case_uuid_keeps_outcome` replaces `old_mixed_case_uuid_runs_again` | **Weaker, on purpose:** it is the old control. The other spelling [has no fix](../bugs/commit-ids/old-mixed-case-uuid-runs-again.md), and the changelog says so |
+| `send_filler` puts its LSN in the id | As strict. The one script that needs a full budget now fills it itself |
+| `archive_that_exceeds_its_budget_evicts_no_id` replaces the test of eviction; `check_searches` requires ids with `SINCE` | Stricter |
+| `upgrade_archives_the_since_ids_of_the_recent_files` rewrites the archive, and searches the undated ids | As strict. Its two ids with `SINCE` remain, and each node's count is exact |
+| The tests of a full budget refuse a new id with `SINCE`; `since_refuses_a_retry_older_than_the_remembered_ids` expires a new id | As strict for the new contract. A resend must now get its outcome |
+| Tests of `EXPIRED` set `dated_id_limit`; `resend_settles_a_forgotten_uuid` must pass | As strict, with the same assertions; and stricter |
+| Two tests of old pins are replaced | As strict. The expiry is still checked within 6 s and across a failover, now with every clock ahead |
+| The simulation's checker accepts `EXPIRED` for an old LSN in an id | Stricter. It rejects `EXPIRED` for any outcome that the log must keep |
+| `forgotten_ids.py` and `backed_up_ids.py` expect an old UUIDv7's outcome | Stricter. Both ran and passed, with 18 and 42 checks |
+| `RestoreTest` is new | It can fail. It ran with both of 0.4.0's payment examples, and with only the Node one: each time the payment of the lost session succeeded |
+| `untagged_backlog_commits_late` moves to `fixed`; `untagged_backlog_persists` measures capacity with a long `TIMEOUT` | As strict. But no test had a bulk load of commits with many operations, which [was refused](../bugs/clients/untagged-backlog-persists.md) |
