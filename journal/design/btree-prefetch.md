@@ -79,6 +79,18 @@ Processes of one version differed by 15% to 45%. Callgrind would have been exact
 
 An [independent test](../leads/tester-prefetch.md) led to three more changes, and measured a lower priority for prefetches.
 
+## What a partly cached file showed
+
+`PRAGMA integrity_check` at the end of `benchmark payments` (730 MB) went from 5 to 9 s without the prefetch to 10 to 13 s with it.
+
+| Guess and change | Result |
+|---|---|
+| A profile showed that each prediction copied every resident page in its window. Check with `Cache::is_hit`, and predict only after a real fetch | The thread's CPU time was back to its old value, but the check still took 10.5 s |
+| Resident pages are evicted before the scan reaches them. Copy them into the transaction | 10.7 s, so it was dropped |
+| The scan begins with thousands of hits, so its root is dropped from the list of reads, and it starts again under each interior page. Keep the first 64 reads | 2.8 s |
+
+A tree whose root is read in the middle of over 4,096 consecutive hits can still lose it, and then starts its window again under each interior page.
+
 ## What stays slow
 
 - That report takes 710 round trips for 15,283 pages, and fetches 1.9 times as many. Each merchant's range ends at a bound that no page shows.

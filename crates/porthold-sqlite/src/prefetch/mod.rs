@@ -33,6 +33,8 @@ use self::sequential::SequentialRun;
 pub const MAX_WINDOW_BYTES: u64 = 4 << 20;
 /// The reads that are kept between two misses. The older half is dropped at this length.
 const MAX_HISTORY_LENGTH: usize = 4096;
+/// The first reads are kept even then. A scan reads its root only once, at its start.
+const RETAINED_PREFIX_LENGTH: usize = 64;
 
 /// The cache of one database file, at the transaction's snapshot. A range may lie outside the file.
 pub trait PageSource {
@@ -73,7 +75,7 @@ impl Prefetcher {
 
     #[cold]
     fn truncate_history(&mut self) {
-        self.history.drain(..MAX_HISTORY_LENGTH / 2);
+        self.history.drain(RETAINED_PREFIX_LENGTH..MAX_HISTORY_LENGTH / 2);
         self.is_history_truncated = true;
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use super::simulation::{LocalFile, replay_reads};
+use super::simulation::{LocalFile, replay_partly_cached_reads, replay_reads};
 
 /// A pseudorandom function of the integer column `i`.
 const HASH: &str = "((i * 2654435761 % 1000003) * (i * 40503 % 999983) % 1000033)";
@@ -133,6 +133,15 @@ fn consecutive_overflow_chain_is_prefetched_to_its_end() {
     let cost = replay_reads(&file.bytes, &offsets);
     assert!(cost.round_trip_count * 20 < cost.needed_count, "{cost:?}");
     assert_eq!(cost.fetch_count, cost.needed_count);
+}
+
+#[test]
+fn scan_keeps_its_root_through_thousands_of_hits() {
+    let file = &FILES[0].1;
+    let offsets = file.trace_reads(RANGE_QUERIES[1].0, true);
+    let offsets: Vec<_> = offsets.into_iter().flat_map(|offset| [offset; 8]).collect();
+    let cost = replay_partly_cached_reads(&file.bytes, &offsets, 5000);
+    assert!(cost.round_trip_count < 25, "{cost:?}");
 }
 
 /// Without `mmap_size`, SQLite does not read again the pages in its own cache.

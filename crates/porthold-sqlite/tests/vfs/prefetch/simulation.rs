@@ -125,8 +125,14 @@ pub struct Cost {
 }
 
 pub fn replay_reads(bytes: &Bytes, offsets: &[u64]) -> Cost {
+    replay_partly_cached_reads(bytes, offsets, 0)
+}
+
+/// The pages of the first `hit_count` reads are cached too, and count as fetched.
+pub fn replay_partly_cached_reads(bytes: &Bytes, offsets: &[u64], hit_count: usize) -> Cost {
     let page_size = FileFormat::parse(bytes).unwrap().page_size;
-    let arrival_times = HashMap::from([(0, 0)]);
+    let arrival_times =
+        offsets[..hit_count].iter().chain([&0]).map(|offset| (offset / page_size, 0)).collect();
     let mut cache =
         ColdCache { bytes: bytes.clone(), page_size, arrival_times, time: 0, inspection_count: 0 };
     let mut prefetcher = Prefetcher::default();
