@@ -286,7 +286,7 @@ The reviewer wrote none of them. That commit removes `allow_attach`, and narrows
 | `new_trace_callback_keeps_attached_snapshot` and `normal_locking_after_refusal_is_old` use a main database | Stricter. They accepted an error, and now require the new value |
 | `runs_on_the_connection_of_an_attached_database` is deleted; the test of trace forwarding and the shell's test attach a snapshot | Obsolete, and as strict |
 
-The reviewer's own fixes changed six tests, which nobody else has checked yet. A vacuum outside a transaction [can no longer be unfinished](sqlite-commit-timing.md).
+The reviewer's own fixes changed six tests. A vacuum outside a transaction [can no longer be unfinished](sqlite-commit-timing.md).
 
 | Edit | Why |
 |---|---|
@@ -294,6 +294,19 @@ The reviewer's own fixes changed six tests, which nobody else has checked yet. A
 | `no_write_joins_an_unfinished_incremental_vacuum` is deleted | `statement_end.rs` requires that the vacuum, and an untraced write behind it, are durable at once |
 | `refuses_a_write_whose_commit_waits_for_an_unfinished_pragma` and `check_interrupts_open_cursors` vacuum an attached database | Its cursor still defers a commit. The assertions remain |
 | `write_cannot_continue_after_its_transaction_was_rolled_back` vacuums in a transaction, and `rolled_back_write_changes_cache` has `autocommit_returning=1` | Only there can those writes be unfinished. The assertions remain, and the first adds `mmap_size=0` |
+
+A second reviewer, who wrote neither `094f2bcb` nor `551d47ed`, checked those six by reading. `551d47ed` only adds tests.
+
+| Test | Verdict |
+|---|---|
+| `matches_a_plain_file` | As strict. Only the local file's rows with no column are dropped, so such a row from Porthold fails |
+| `no_write_joins_an_unfinished_incremental_vacuum` | **Weaker, and restored.** Its replacement had no blob, `OR ROLLBACK`, nested write or transaction behind the vacuum. `no_write_waits_for_the_cursor_of_an_incremental_vacuum` has them |
+| `refuses_a_write_whose_commit_waits_for_an_unfinished_pragma` | As strict. The main database's vacuum has no unfinished state left to test |
+| `check_interrupts_open_cursors` | As strict for the refusal's reason. The lock now refuses, so the script no longer reaches the start event's interrupt, which `failed_check_interrupts_no_other_statement` covers |
+| `write_cannot_continue_after_its_transaction_was_rolled_back` | Stricter |
+| `rolled_back_write_changes_cache` | **Weaker, and restored.** It no longer ran with default settings, and now runs with both |
+
+That review also found [two losses with no new trace callback](../bugs/sqlite/busy-attached-file-defers-commit.md), which are fixed.
 
 ## Review of the test edits in `a8ddc913`
 

@@ -8,7 +8,13 @@
 - **Fixed later:** A write has no end event if it is the first statement after a change of the trace callback, or a retry. A blob, an untraced write and a retry behind a cursor then
   succeeded uncommitted. In a transaction, its reset undid the writes that had succeeded since, as on a local file. Taking the write lock now
   [requests the end event](../../design/sqlite-commit-timing.md), which resets a busy write in a transaction too.
-- **Limit:** If an explicit transaction already has the write lock, an untraced write that gets `SQLITE_BUSY` calls no method of the file. It behaves as on a local file
-  (`tests/bugs/open/untraced_busy_write_undoes_later_writes.py`). A fix would wrap the locks of each attached file, and request the end event when one is busy.
+- **Fixed last:** In a transaction that already had the write lock, an untraced busy write called no method of the file. The reset also undid later writes with no new trace callback:
+  with `autocommit_returning=1`, and after a busy write to a temporary table, whose statement savepoint covers every database. 36 of the script's 48 cases lost rows on SQLite 3.40.
+  SQLite reports each statement savepoint to the transaction's virtual tables, and an application cannot replace those. So the write lock adds one (`savepoint_observer.rs`), which requests the end event.
+  That event resets a busy write whether or not the file is locked. An untraced one that precedes the lock is still unobserved, so the lock is refused until it is reset.
+- **Cost:** The library builds SQLite's private `VTable`, whose first fields a probe checks. It assumes that the array of tables grows by five, and leaks a full one,
+  which needs a multiple of five virtual tables of other databases written before the file. A SQLite without virtual tables has no observer.
+- **Rejected** for that, and not built: refusing each commit after a new trace callback fails correct programs. Wrapping the locks of attached files misses a file that is attached while the checks are suspended.
+  A write to a real virtual table would reset `changes()`.
 - **Rejected**, and not built: `query_only` would fail the retry of `BEGIN IMMEDIATE`, and an interrupt would end the connection's other cursors.
-- **Test:** `tests/bugs/fixed/busy_attached_file_defers_commit.py` and `unobserved_busy_write_loses_commit.py`.
+- **Test:** `tests/bugs/fixed/busy_attached_file_defers_commit.py`, `unobserved_busy_write_loses_commit.py` and `untraced_busy_write_undoes_later_writes.py`.

@@ -21,6 +21,7 @@ mod private_state;
 mod queue_connection;
 mod refusals;
 mod report;
+mod savepoint_observer;
 mod script;
 mod statement;
 mod statement_checks;

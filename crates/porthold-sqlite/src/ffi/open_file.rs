@@ -16,9 +16,10 @@ use super::failed_statements::FailedStatements;
 use super::module_blobs::{check_modules, wrap_modules};
 use super::private_state::Layout;
 use super::refusals::{
-    DEFERRED_COMMIT_REASON, NO_TRACE_REASON, PREPARED_VACUUM_REASON,
+    BUSY_WRITE_REASON, DEFERRED_COMMIT_REASON, NO_TRACE_REASON, PREPARED_VACUUM_REASON,
     is_exclusive_locking_compiled_in,
 };
+use super::savepoint_observer::add_savepoint_observer;
 use super::script::{SharedQueue, VerifiedScripts};
 use super::trace::{TraceRegistration, Tracer};
 use super::vfs::{set_contended_lock, take_retry_ticket};
@@ -482,6 +483,11 @@ impl OpenFile {
         Ok(())
     }
 
+    /// Returns false where `autocommit_returning=1` asks for the behavior of a local file.
+    pub fn must_reset_busy_writes(&self) -> bool {
+        !self.session.options.allows_autocommit_returning || !self.get_connection().is_autocommit()
+    }
+
     pub fn acquire_reserved_lock(&mut self) -> VfsResult<()> {
         self.check_earlier_commit()?;
         if let Some(reason) = self.unreported_rollback.take() {
@@ -499,6 +505,14 @@ impl OpenFile {
             if !self.is_running_incremental_vacuum && connection.is_autocommit_vacuum_running() {
                 return Err(VfsError::Refused(PREPARED_VACUUM_REASON.into()));
             }
+        }
+        if self.session.pipeline.is_none()
+            && let Some(tracer) = self.get_tracer()
+        {
+            if self.must_reset_busy_writes() && connection.has_busy_attached_write() {
+                return Err(VfsError::Refused(BUSY_WRITE_REASON.into()));
+            }
+            add_savepoint_observer(connection, tracer)?;
         }
         self.is_commit_allowed = None;
         let lock = &self.session.store.write_lock;

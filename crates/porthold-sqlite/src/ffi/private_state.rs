@@ -2,7 +2,8 @@
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
 //! scratch connection and finding the change, whatever SQLite's version is. Only a statement's result
-//! code and start time, the interrupt [`Flag`] and the methods of some virtual table modules are ever written.
+//! code and start time, the interrupt [`Flag`], the methods of some virtual table modules and the
+//! list of a transaction's virtual tables are ever written.
 //! See journal/bugs/sqlite/queue-skips-hooks.md and journal/design/sqlite-statement-trace.md.
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use rusqlite::ffi::{
 use super::api::{TableDeclarer, TraceSetter, get_api, get_module_functions, get_trace_setter};
 use super::connection::{OwnedConnection, RawConnection};
 use super::hash_table::{HashTable, NamedValue};
+use super::savepoint_observer::TransactionEntry;
 use super::statement::Statement;
 
 /// A prepared statement's structure is larger than this, and has its result code within it.
@@ -49,19 +51,27 @@ struct VirtualTableState {
     transaction_count: c_int,
     modules: HashTable,
     /// Null while the tables commit or roll back.
-    transactions: *const c_void,
+    transactions: *mut *mut TransactionEntry,
 }
 
 impl VirtualTableState {
     /// One more pointer follows `modules`.
     const MAX_BYTES: usize = size_of::<HashTable>() + 3 * size_of::<usize>();
 
+    fn get_modules_offset(offset: usize) -> usize {
+        (offset + size_of::<c_int>()).next_multiple_of(align_of::<HashTable>())
+    }
+
+    fn get_transactions_offset(offset: usize) -> usize {
+        Self::get_modules_offset(offset) + size_of::<HashTable>() + size_of::<usize>()
+    }
+
     /// # Safety
     ///
     /// `offset` is aligned for an integer, and the connection's structure has `MAX_BYTES` from there.
     unsafe fn read_fields(connection: RawConnection, offset: usize) -> Self {
-        let modules = (offset + size_of::<c_int>()).next_multiple_of(align_of::<HashTable>());
-        let transactions = modules + size_of::<HashTable>() + size_of::<usize>();
+        let modules = Self::get_modules_offset(offset);
+        let transactions = Self::get_transactions_offset(offset);
         // SAFETY: guaranteed by the caller.
         unsafe {
             Self {
@@ -474,16 +484,21 @@ impl TraceLayout {
             }
             scratch.query_rows(c"INSERT INTO porthold_probe VALUES (1)", |_| {})?;
             ProbeTable::match_state(table.cast(), 0, false);
+            scratch.query_rows(c"BEGIN", |_| {})?;
+            scratch.query_rows(c"INSERT INTO porthold_probe VALUES (1)", |_| {})?;
             let mut offsets = Vec::new();
             for offset in std::mem::take(&mut (*table).candidates) {
-                let modules = VirtualTableState::read_fields(scratch, offset).modules;
+                let VirtualTableState { modules, transactions, .. } =
+                    VirtualTableState::read_fields(scratch, offset);
                 if modules.has_structure::<Module>()?
                     && let Some(module) = modules.find_value::<Module>(b"porthold_probe")
                     && std::ptr::eq((*module).methods, &PROBE_MODULE)
+                    && (**transactions).matches_table(scratch, table.cast())
                 {
                     offsets.push(offset);
                 }
             }
+            scratch.query_rows(c"ROLLBACK", |_| {})?;
             Ok(Some(offsets))
         }
     }
@@ -498,6 +513,17 @@ impl TraceLayout {
     pub fn is_ending_transaction(&self, connection: RawConnection) -> bool {
         self.get_virtual_table_state(connection)
             .is_some_and(|state| state.transaction_count > 0 && state.transactions.is_null())
+    }
+
+    /// Returns the fields that hold the number and the array of the transaction's virtual tables.
+    pub fn find_transaction_fields(
+        &self,
+        connection: RawConnection,
+    ) -> Option<(*mut c_int, *mut *mut *mut TransactionEntry)> {
+        let offset = self.virtual_tables?;
+        let get_field = |offset| connection.as_ptr().wrapping_byte_add(offset);
+        let array_offset = VirtualTableState::get_transactions_offset(offset);
+        Some((get_field(offset).cast(), get_field(array_offset).cast()))
     }
 
     /// Returns the field that points to the methods of the module `name`, if there is one.

@@ -113,7 +113,7 @@ impl RawConnection {
     /// `RETURNING` makes all before its first row, and a rollback ends a blob.
     pub fn list_incomplete_writes(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
         // A write that got `SQLITE_BUSY` has the main database's lock only if another one was busy.
-        let has_attached_database = self.list_schemas().count() > 2;
+        let has_attached_database = self.has_attached_database();
         self.list_running_writes()
             .filter(|write| write.sql.is_some() && !write.has_row)
             .filter(move |write| {
@@ -147,6 +147,15 @@ impl RawConnection {
     pub fn has_only_suspended_writes(self) -> bool {
         self.has_running_write()
             && self.list_running_writes().all(|write| write.may_defer_commit() || write.is_busy())
+    }
+
+    pub fn has_attached_database(self) -> bool {
+        self.list_schemas().nth(2).is_some()
+    }
+
+    /// Returns whether a write is not reset that may have got `SQLITE_BUSY` from an attached file.
+    pub fn has_busy_attached_write(self) -> bool {
+        self.has_attached_database() && self.list_running_writes().any(|write| write.is_busy())
     }
 
     pub fn has_running_write(self) -> bool {
@@ -238,6 +247,8 @@ pub(super) const MULTIPLE_DATABASES_REASON: &str = "the transaction writes sever
 pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only when an unfinished \
     PRAGMA or EXPLAIN, or a write that has rows left or got SQLITE_BUSY, is reset, where drivers \
     ignore a failure; first close that statement's cursor, and any writable blob";
+pub(super) const BUSY_WRITE_REASON: &str = "the reset of an earlier write that got SQLITE_BUSY could \
+    undo this one; reset that statement first";
 pub(super) const OPEN_CURSOR_REASON: &str = "a write was rolled back, because it could not end its \
     transaction while a writable blob or another write's cursor was open; close each of those \
     first, and before an SQL function returns";

@@ -24,7 +24,31 @@ pub(super) struct StatementEnd {
 }
 
 impl StatementEnd {
-    /// Ends a write that is busy with the write lock of `file`, or that SQLite should have committed.
+    /// Resets a write that may have got `SQLITE_BUSY` from an attached file. A later reset would undo
+    /// the writes that succeed meanwhile, in every database. A retry starts anew, as in SQLite 3.55.
+    ///
+    /// # Safety
+    ///
+    /// As for [`Self::end_uncommitted_write`].
+    #[inline]
+    pub unsafe fn reset_busy_write(&self, file: *mut sqlite3_file) {
+        let api = get_api();
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            let code = self.layout.get_result_code(self.statement);
+            if code & 0xff == SQLITE_BUSY
+                && (api.stmt_readonly)(self.statement) == 0
+                && (api.stmt_busy)(self.statement) != 0
+                && self.connection.has_attached_database()
+                && get_checked_state(file).is_some_and(|state| state.must_reset_busy_writes())
+            {
+                (api.reset)(self.statement);
+                self.layout.replace_result_code(self.statement, SQLITE_OK, code);
+            }
+        }
+    }
+
+    /// Ends a write that has the write lock of `file`, and that SQLite should have committed.
     ///
     /// # Safety
     ///
@@ -34,26 +58,13 @@ impl StatementEnd {
         let api = get_api();
         // SAFETY: guaranteed by the caller.
         unsafe {
-            let has_write_lock = || {
-                get_checked_state(file).is_some_and(|state| {
-                    state.session.has_write_lock()
-                        && !state.session.options.allows_autocommit_returning
-                })
-            };
-            if !has_write_lock() || (api.stmt_readonly)(self.statement) != 0 {
-                return;
-            }
-            let is_running = || (api.stmt_busy)(self.statement) != 0;
-            let code = self.layout.get_result_code(self.statement);
-            // An attached file was busy. A later reset would undo the writes that succeed
-            // meanwhile. A retry now starts anew, as in SQLite 3.55.
-            if code & 0xff == SQLITE_BUSY && is_running() {
-                (api.reset)(self.statement);
-                self.layout.replace_result_code(self.statement, SQLITE_OK, code);
-            }
-            if self.connection.is_autocommit()
-                && !is_running()
-                && has_write_lock()
+            let has_write_lock = get_checked_state(file).is_some_and(|state| {
+                state.session.has_write_lock() && !state.session.options.allows_autocommit_returning
+            });
+            if has_write_lock
+                && (api.stmt_readonly)(self.statement) == 0
+                && (api.stmt_busy)(self.statement) == 0
+                && self.connection.is_autocommit()
                 && !self.layout.is_ending_transaction(self.connection)
                 && self.connection.has_only_suspended_writes()
             {

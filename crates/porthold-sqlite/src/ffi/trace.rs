@@ -301,6 +301,7 @@ impl Tracer {
                 self.complete_refusal(refusal);
             }
             let end = StatementEnd { connection, layout, statement };
+            self.list_files().for_each(|file| end.reset_busy_write(file));
             self.list_files().for_each(|file| end.end_uncommitted_write(file));
             end.end_failed_release();
             if let Some((_, token)) = commit

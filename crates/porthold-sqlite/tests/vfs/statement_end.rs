@@ -38,6 +38,32 @@ fn incremental_vacuum_commits_before_its_first_step_returns() {
 }
 
 #[test]
+fn no_write_waits_for_the_cursor_of_an_incremental_vacuum() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let connection = primary.connect();
+    let reader = primary.connect();
+    create_tables(&connection);
+    let nested_insert = format!("SELECT run_sql('{}')", INSERT.replace('\'', "''"));
+    let transaction = format!("BEGIN; {INSERT}; COMMIT");
+    for (index, sql) in [INSERT, &nested_insert, &transaction].into_iter().enumerate() {
+        let old_page_count = count_pages(&reader);
+        let (vacuum, _) = Cursor::open(&connection, VACUUM, 0);
+        let (blob, code) = Cursor::open(&connection, BLOB, 1);
+        assert_eq!(code, SQLITE_PERM);
+        blob.close(false);
+        let conflict = "INSERT OR ROLLBACK INTO orders (id) VALUES (9), (9)";
+        assert_fails(&connection, conflict, SQLITE_CONSTRAINT_PRIMARYKEY);
+        let (write, _) = Cursor::open(&connection, "INSERT INTO ids VALUES (1)", 0);
+        assert_eq!(write.close(true), [SQLITE_DONE, SQLITE_OK]);
+        connection.execute_batch(sql).unwrap();
+        assert_eq!(query_value::<i64>(&reader, COUNT_ORDERS), index as i64 + 1, "{sql}");
+        assert_eq!(count_pages(&reader), old_page_count - 2);
+        vacuum.close(false);
+    }
+}
+
+#[test]
 fn incremental_vacuum_keeps_the_value_of_query_only() {
     let cluster = Cluster::new();
     let connection = cluster.start_primary().connect();
