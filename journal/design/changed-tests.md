@@ -387,3 +387,14 @@ The reviewer wrote none of them. A verdict is from reading, unless it names a ru
 | `forgotten_ids.py` and `backed_up_ids.py` expect an old UUIDv7's outcome | Stricter. Both ran and passed, with 18 and 42 checks |
 | `RestoreTest` is new | It can fail. It ran with both of 0.4.0's payment examples, and with only the Node one: each time the payment of the lost session succeeded |
 | `untagged_backlog_commits_late` moves to `fixed`; `untagged_backlog_persists` measures capacity with a long `TIMEOUT` | As strict. But no test had a bulk load of commits with many operations, which [was refused](../bugs/clients/untagged-backlog-persists.md) |
+
+## Review of the test edits in `4ba59177` and `9b162538`
+
+The reviewer wrote none of them. The verdicts are from reading.
+
+| Edit | Verdict |
+|---|---|
+| `commit_until_refused` resends for 60 s | Stricter. It keeps the named refusal, and restores the original duration |
+| `refuses_bad_input_and_then_marks_no_directory` compares three manifests | Stricter |
+| `copy_page_disk_fails_original` is rewritten and moves to `fixed` | As strict. It watches the log for 2 s instead of 5, but only after the page node has reported the foreign directory, and it then requires two commits and their balance |
+| `sheds_a_pipeline_without_timeouts_only_if_it_is_served_slowly` has a fourth case | Stricter. The three old cases are unchanged |
