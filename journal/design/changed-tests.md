@@ -398,3 +398,13 @@ The reviewer wrote none of them. The verdicts are from reading.
 | `refuses_bad_input_and_then_marks_no_directory` compares three manifests | Stricter |
 | `copy_page_disk_fails_original` is rewritten and moves to `fixed` | As strict. It watches the log for 2 s instead of 5, but only after the page node has reported the foreign directory, and it then requires two commits and their balance |
 | `sheds_a_pipeline_without_timeouts_only_if_it_is_served_slowly` has a fourth case | Stricter. The three old cases are unchanged |
+
+## Review of the test edits in `6efaaeb6`
+
+The reviewer wrote none of them. The verdicts are from reading.
+
+| Edit | Verdict |
+|---|---|
+| `untraced_busy_write_undoes_later_writes` moves to `fixed`, with 48 cases | Stricter. The old case remains, with exact rows instead of a count. A refusal is accepted only for an untraced write to a temporary table before the lock, and its retry must succeed |
+| `rolled_back_write_changes_cache` also runs with default settings | Stricter. The run with `autocommit_returning=1` and its assertions are unchanged, and the close must succeed |
+| `no_write_waits_for_the_cursor_of_an_incremental_vacuum` is new | It only adds assertions: another connection must see each write and the vacuum while the cursor is open |

@@ -134,8 +134,8 @@ pub(super) struct TraceLayout {
     result_code: usize,
     /// In a prepared statement. Its run has an end event only if this is positive.
     start_time: usize,
-    /// A [`VirtualTableState`], unless SQLite was built without virtual tables.
-    virtual_tables: Option<usize>,
+    /// A [`VirtualTableState`].
+    virtual_tables: usize,
     /// Set by `sqlite3_interrupt`. SQLite clears it only when no statement is running.
     pub interrupt: Option<Flag>,
 }
@@ -379,10 +379,7 @@ impl TraceLayout {
                 reader_count: get_only_offset(&reader_count)?,
                 parser: parser?,
                 result_code: get_only_offset(&result_code)?,
-                virtual_tables: match &virtual_tables {
-                    Some(candidates) => Some(get_only_offset(candidates)?),
-                    None => None,
-                },
+                virtual_tables: get_only_offset(&virtual_tables)?,
                 interrupt,
                 start_time: start_time?,
             })
@@ -467,9 +464,11 @@ impl TraceLayout {
     }
 
     /// Returns the offsets at which a [`VirtualTableState`] follows a write to a virtual table and
-    /// lists its module, or `None` if SQLite has no virtual tables.
-    fn locate_virtual_tables(scratch: RawConnection) -> rusqlite::Result<Option<Vec<usize>>> {
-        let Some((create_module, declare_table)) = get_module_functions() else { return Ok(None) };
+    /// lists its module. There is none if SQLite has no virtual tables.
+    fn locate_virtual_tables(scratch: RawConnection) -> rusqlite::Result<Vec<usize>> {
+        let Some((create_module, declare_table)) = get_module_functions() else {
+            return Ok(Vec::new());
+        };
         // SAFETY: SQLite allocates a connection with its own allocator. The table is never freed, and
         // zero is valid for the fields of its base.
         unsafe {
@@ -499,31 +498,30 @@ impl TraceLayout {
                 }
             }
             scratch.query_rows(c"ROLLBACK", |_| {})?;
-            Ok(Some(offsets))
+            Ok(offsets)
         }
     }
 
-    fn get_virtual_table_state(&self, connection: RawConnection) -> Option<VirtualTableState> {
+    fn get_virtual_table_state(&self, connection: RawConnection) -> VirtualTableState {
         // SAFETY: the offset is that of these fields.
-        self.virtual_tables
-            .map(|offset| unsafe { VirtualTableState::read_fields(connection, offset) })
+        unsafe { VirtualTableState::read_fields(connection, self.virtual_tables) }
     }
 
     /// Returns whether virtual tables are committing or rolling back, as `sqlite3VtabInSync` does.
     pub fn is_ending_transaction(&self, connection: RawConnection) -> bool {
-        self.get_virtual_table_state(connection)
-            .is_some_and(|state| state.transaction_count > 0 && state.transactions.is_null())
+        let state = self.get_virtual_table_state(connection);
+        state.transaction_count > 0 && state.transactions.is_null()
     }
 
     /// Returns the fields that hold the number and the array of the transaction's virtual tables.
-    pub fn find_transaction_fields(
+    pub fn get_transaction_fields(
         &self,
         connection: RawConnection,
-    ) -> Option<(*mut c_int, *mut *mut *mut TransactionEntry)> {
-        let offset = self.virtual_tables?;
+    ) -> (*mut c_int, *mut *mut *mut TransactionEntry) {
+        let offset = self.virtual_tables;
         let get_field = |offset| connection.as_ptr().wrapping_byte_add(offset);
         let array_offset = VirtualTableState::get_transactions_offset(offset);
-        Some((get_field(offset).cast(), get_field(array_offset).cast()))
+        (get_field(offset).cast(), get_field(array_offset).cast())
     }
 
     /// Returns the field that points to the methods of the module `name`, if there is one.
@@ -532,7 +530,7 @@ impl TraceLayout {
         connection: RawConnection,
         name: &CStr,
     ) -> Option<*mut *const sqlite3_module> {
-        let modules = self.get_virtual_table_state(connection)?.modules;
+        let modules = self.get_virtual_table_state(connection).modules;
         // SAFETY: the table's structure was checked, and this thread has the connection.
         unsafe { Some(&raw mut (*modules.find_value::<Module>(name.to_bytes())?).methods) }
     }
@@ -709,7 +707,7 @@ fn locates_every_field_in_the_linked_sqlite() {
     let layout = Layout::get().unwrap();
     assert!(layout.hooks.is_some() && layout.collations.is_some());
     let trace = layout.trace.as_ref().unwrap();
-    assert!(trace.interrupt.is_some() && trace.virtual_tables.is_some());
+    assert!(trace.interrupt.is_some());
 }
 
 #[test]

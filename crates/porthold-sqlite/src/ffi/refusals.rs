@@ -261,8 +261,8 @@ const RETURNING_REASON: &str = "count_changes or RETURNING would yield rows befo
 const EXCLUSIVE_LOCKING_REASON: &str =
     "locking_mode=EXCLUSIVE would keep one snapshot for the life of the connection";
 pub(super) const NO_TRACE_REASON: &str = "this SQLite cannot trace statements, so a transaction \
-    could read an old snapshot or end with no error; it was built with SQLITE_OMIT_TRACE, or its \
-    connections have an unknown layout";
+    could read an old snapshot or end with no error; it was built with SQLITE_OMIT_TRACE or \
+    SQLITE_OMIT_VIRTUALTABLE, or its connections have an unknown layout";
 const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that were rolled back";
 
 /// Returns whether `sql` is the statement of a `sqlite3_serialize`.

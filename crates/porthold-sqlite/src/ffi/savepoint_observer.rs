@@ -86,9 +86,7 @@ pub(super) fn add_savepoint_observer(
     tracer: &Rc<Tracer>,
 ) -> VfsResult<()> {
     let layout = TraceLayout::find().expect("a tracer has a layout");
-    let Some((count_field, array_field)) = layout.find_transaction_fields(connection) else {
-        return Ok(());
-    };
+    let (count_field, array_field) = layout.get_transaction_fields(connection);
     if layout.is_ending_transaction(connection) {
         return Ok(());
     }
@@ -103,10 +101,13 @@ pub(super) fn add_savepoint_observer(
             return Ok(());
         }
         let observer = allocate_array::<SavepointObserver>(1)?;
-        if count.is_multiple_of(ARRAY_INCREMENT) {
-            let array = allocate_array::<*mut TransactionEntry>(count + ARRAY_INCREMENT)
+        // If a table's `xBegin` takes the lock, SQLite has already reserved an element for that table,
+        // and appends it with no other check. So the array must have room for both entries.
+        let capacity = (count + 2).next_multiple_of(ARRAY_INCREMENT);
+        if capacity > count.next_multiple_of(ARRAY_INCREMENT) {
+            let array = allocate_array::<*mut TransactionEntry>(capacity)
                 .inspect_err(|_| (get_api().free)(observer.cast()))?;
-            // A full array is leaked, because it may be lookaside memory, which no public function frees.
+            // The old array is leaked, because it may be lookaside memory, which no public function frees.
             if count > 0 {
                 array.copy_from_nonoverlapping(*array_field, count);
             }

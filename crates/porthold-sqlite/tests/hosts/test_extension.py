@@ -101,6 +101,10 @@ class ExtensionTest(unittest.TestCase):
         result = self.run_compiled_host("omit_trace.c", "SQLITE_OMIT_TRACE")
         self.assertRegex(result.stdout, f"^{sqlite3.SQLITE_CANTOPEN} .*SQLITE_OMIT_TRACE")
 
+    def test_sqlite_without_virtual_tables_is_refused(self):
+        result = self.run_compiled_host("omit_virtual_tables.c", "SQLITE_OMIT_VIRTUALTABLE")
+        self.assertRegex(result.stdout, f"^{sqlite3.SQLITE_CANTOPEN} .*SQLITE_OMIT_VIRTUALTABLE")
+
     def test_compiled_in_exclusive_locking_is_refused_until_it_is_unset(self):
         result = self.run_compiled_host("exclusive_default.c", "SQLITE_DEFAULT_LOCKING_MODE=1")
         self.assertEqual(result.stdout, f"{sqlite3.SQLITE_PERM} {sqlite3.SQLITE_OK}")
