@@ -408,3 +408,10 @@ The reviewer wrote none of them. The verdicts are from reading.
 | `untraced_busy_write_undoes_later_writes` moves to `fixed`, with 48 cases | Stricter. The old case remains, with exact rows instead of a count. A refusal is accepted only for an untraced write to a temporary table before the lock, and its retry must succeed |
 | `rolled_back_write_changes_cache` also runs with default settings | Stricter. The run with `autocommit_returning=1` and its assertions are unchanged, and the close must succeed |
 | `no_write_waits_for_the_cursor_of_an_incremental_vacuum` is new | It only adds assertions: another connection must see each write and the vacuum while the cursor is open |
+
+## `marked_copy_disk_stops_original` starts the copy's disk first
+
+Its form for 0.4.0's files, the expected failure `old_copy_disk_stops_original`, passed once in CI, and in none of 32 later runs. The script started all nodes
+together. If the node with the copy's disk answers late, the other two recover by their restart records and never see that disk: with that node 1 s late, 4 of 4 runs
+missed the trigger. The script now waits until that node is recovering before it starts the others. Its assertions and limits are unchanged. The old form then failed as
+expected in 24 of 24 runs, the fixed form passed 8 of 8, and both controls passed.

@@ -35,7 +35,15 @@ with Cluster(*OPTIONS).create() as original, Cluster(*OPTIONS) as copy:
     commit_and_stop(original)
 
     copy_directories(original, ["log-2"], "old" if "--control" in sys.argv else copy.directory, ".")
-    start_nodes(original, original.nodes)
+
+    def count_recovery_warnings():
+        return sum(line.startswith("log-2") for line in original.search_logs("cannot finish recovery"))
+
+    # Until log-2 answers, the other two can recover by their restart records and never see its disk.
+    warning_count = count_recovery_warnings()
+    start_nodes(original, ["log-2"])
+    assert wait_until(lambda: count_recovery_warnings() > warning_count, 60) is not None
+    start_nodes(original, [name for name in original.nodes if name != "log-2"])
 
     def has_refused_current_disk():
         lines = original.search_logs("delete its directory")
