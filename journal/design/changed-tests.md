@@ -415,3 +415,6 @@ Its form for 0.4.0's files, the expected failure `old_copy_disk_stops_original`,
 together. If the node with the copy's disk answers late, the other two recover by their restart records and never see that disk: with that node 1 s late, 4 of 4 runs
 missed the trigger. The script now waits until that node is recovering before it starts the others. Its assertions and limits are unchanged. The old form then failed as
 expected in 24 of 24 runs, the fixed form passed 8 of 8, and both controls passed.
+
+A reviewer who did not write it found that edit as strict, by reading. The assertion that `2c6c8ac8` removed from `locates_every_field_in_the_linked_sqlite`
+is still enforced by the test's `unwrap`. That review also found the nested `xBegin` overflow in the known issues, which reserving `(count + 3).next_multiple_of(5)` elements would cover.
