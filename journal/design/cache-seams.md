@@ -86,7 +86,23 @@ Nanoseconds in five alternating runs on an idle 32-vCPU AMD EPYC VM, with no cop
 | Fragment, 4 threads | 1,907 (1,759 to 2,215) | 1,972 (1,515 to 2,199) |
 
 The ranges overlap, but single hits that miss the processor's caches look slower. On a busy machine they did not: 79 ns against 90. Their code had three
-more loads, of the pointer to the control block. A hit now keeps that pointer in a register, which has not been timed on the idle machine.
+more loads, of the pointer to the control block. A hit now keeps that pointer in a register (e34a1f4b).
+
+Three later alternating runs, on a host with varying steal time, do not show that this closed the gap. Most medians are 9 to 17% higher,
+and the ranges overlap except for the miss on one thread.
+
+| Read | aeea25cb | 9cab7178 |
+|---|---|---|
+| Hit, uniform | 88 (78 to 111) | 100 (100 to 109) |
+| Hit, Zipf | 78 (72 to 87) | 87 (81 to 91) |
+| Hit, one page | 7.7 (7.7 to 7.7) | 7.6 (7.6 to 7.9) |
+| Batched hit, uniform | 32 (30 to 41) | 34 (31 to 37) |
+| Batched hit, Zipf | 33 (30 to 39) | 33 (32 to 36) |
+| Miss, 1 thread | 1,306 (1,274 to 1,355) | 1,448 (1,400 to 1,548) |
+| Miss, 4 threads | 2,952 (2,781 to 3,569) | 3,455 (3,132 to 3,663) |
+| Miss, 4 threads, shared memory | 3,546 (3,287 to 3,582) | 4,066 (3,132 to 4,308) |
+| Fragment, 1 thread | 610 (601 to 859) | 667 (642 to 717) |
+| Fragment, 4 threads | 1,626 (1,532 to 1,670) | 1,852 (1,614 to 2,083) |
 
 Splitting the load first cost a fragment about 100 ns on the busy machine, in calls that each copy hundreds of bytes. Those are now inlined, and a source's index is a word.
 

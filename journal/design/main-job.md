@@ -71,3 +71,18 @@ owns its connections and its own fetch streams, with plain framing in place of H
 | 1,000 (2.9); 13 (0.08); 502 (0.26) | 1,000 (4.7); 488 (0.25); 1,000 (9.3) |
 
 Both builds saturate once the lag begins, and the two runs with equal steal time are alike. That shows no regression, and is too noisy to exclude a small one.
+
+## Commit 9cab7178 against 0.4.0
+
+Three alternating runs of `porthold bench payments --set duration=12s` on a 32-vCPU AMD EPYC VM, in order: `client` at 150,000 queries/s
+and `resp` at 50,000. All were valid, with no violation.
+
+| Interface | Build | Query p99, ms | Failed queries | Commit p99, ms | Replica, us a query | Client, us a query | Steal time, cores |
+|---|---|---|---|---|---|---|---|
+| `client` | 0.4.0 | 49, 10.1, 99 | 0 | 10.4, 8.3, 9.0 | 22.6 to 23.1 | 31.4 to 32.1 | 0.23, 0.03, 0.19 |
+| `client` | 9cab7178 | 1,000, 504, 21 | 47,819, 5,152, 0 | 12.3, 13.1, 8.5 | 22.1 to 23.0 | 30.9 to 32.0 | 1.81, 1.60, 0.09 |
+| `resp` | 0.4.0 | 11.8, 8.4, 9.6 | 0 | 12.5, 8.1, 10.2 | 76.0 to 76.4 | 116 to 118 | 0.98, 0.02, 0.17 |
+| `resp` | 9cab7178 | 10.7, 12.8, 10.3 | 0 | 9.6, 10.9, 9.1 | 76.0 to 76.3 | 117 to 118 | 0.47, 0.96, 0.26 |
+
+The CPU cost is unchanged. Only two `resp` runs of 0.4.0 met the goal of 10 ms. The newer build's runs had more steal time, so the
+latencies neither show a regression nor exclude one.
