@@ -109,3 +109,9 @@ scattered is not split among their owners, and gains only for its first page.
 | A step that moves to another replica reads at that one's newest LSN | 190 wrong reads | Seed 6 fails P1 |
 
 The simulation runs the real router, but not the library's hedging, which needs sockets. No seed has an answer that is 100 ms old, so only the router's own tests cover that rule.
+
+## One run on an idle machine
+
+`porthold bench fleet-cache --set affinity=true`, on commit 93c003ab and a 32-vCPU Intel Xeon with 0.02 cores of steal time, was valid and had no violation.
+It made 0.008 fetches a query, which is the calculated cost of first reads alone, so the excess in the earlier runs came with the machine's load. The busiest replica had
+1.00 times the mean load. At 120,000 queries/s beside 30,000 commits/s, query p99 was 1.0 ms and nothing failed. It did not alternate with affinity off, and had no lag.
