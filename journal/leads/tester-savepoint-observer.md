@@ -22,6 +22,5 @@ Tested at e64f3b0e: the change of 6efaaeb6, and then with the fixes below.
 
 ## Leads, from the source
 
-- A `sqlite3_close` that returns `SQLITE_BUSY` removes the transaction's virtual tables, and so the observer, while the transaction continues.
-- A transaction has no observer if a table's `xSync` takes its write lock and the commit then gets `SQLITE_BUSY`. Both leads also need an untraced busy write on SQLite 3.50 or older.
+- A failed `sqlite3_close`, and a write lock that `xSync` takes, left a transaction with no observer. Both were reproduced and [fixed](../bugs/sqlite/busy-attached-file-defers-commit.md).
 - A backup into the database leaves its observer until the next transaction ends. With `SQLITE_DEBUG`, a `SAVEPOINT` before that would fail an assertion.

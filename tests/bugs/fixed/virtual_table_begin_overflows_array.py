@@ -17,6 +17,10 @@ HOST = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
 TABLE_COUNT = 11
 HANDLE = c_void_p()
 TABLE = (c_void_p * 3)()
+AUDIT_SQL = "INSERT INTO audit VALUES (1)"
+BEGIN_STATEMENTS = [AUDIT_SQL]
+# After this many tables, SQLite's own array has room for both the table and the one that its xBegin writes.
+NESTED_EARLIER_COUNTS = [3, 8]
 
 
 def run_sql(sql):
@@ -32,7 +36,7 @@ def connect_table(_handle, _context, _argument_count, _arguments, table, _messag
 
 @CFUNCTYPE(c_int)
 def begin_transaction():
-    return HOST.sqlite3_exec(HANDLE, b"INSERT INTO audit VALUES (1)", None, None, None)
+    return HOST.sqlite3_exec(HANDLE, "; ".join(BEGIN_STATEMENTS).encode(), None, None, None)
 
 
 @CFUNCTYPE(c_int)
@@ -51,6 +55,9 @@ def run_transactions(cluster_file):
     for index in range(TABLE_COUNT):
         run_sql(f"CREATE VIRTUAL TABLE temp.notes_{index} USING fts5(text)")
     for earlier_count in range(TABLE_COUNT):
+        BEGIN_STATEMENTS[:] = [AUDIT_SQL]
+        if earlier_count in NESTED_EARLIER_COUNTS and not IS_CONTROL:
+            BEGIN_STATEMENTS.append(f"INSERT INTO notes_{earlier_count} VALUES ('word')")
         run_sql("BEGIN IMMEDIATE" if IS_CONTROL else "BEGIN")
         for index in range(TABLE_COUNT):
             if index == earlier_count:

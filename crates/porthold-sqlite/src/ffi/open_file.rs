@@ -17,7 +17,7 @@ use super::module_blobs::{check_modules, wrap_modules};
 use super::private_state::Layout;
 use super::refusals::{
     BUSY_WRITE_REASON, DEFERRED_COMMIT_REASON, NO_TRACE_REASON, PREPARED_VACUUM_REASON,
-    is_exclusive_locking_compiled_in,
+    UNOBSERVED_WRITE_REASON, is_exclusive_locking_compiled_in,
 };
 use super::savepoint_observer::add_savepoint_observer;
 use super::script::{SharedQueue, VerifiedScripts};
@@ -599,7 +599,7 @@ impl OpenFile {
         if self.is_commit_allowed.is_some() {
             return Ok(());
         }
-        let result = self.get_connection().check_other_databases(self.object);
+        let result = self.check_transaction();
         self.is_commit_allowed = Some(result.is_ok());
         // A rollback syncs too, and keeps the write lock if that fails. Phase two would still be refused.
         let Err(refusal) = result else { return Ok(()) };
@@ -608,6 +608,15 @@ impl OpenFile {
             Ok(false) => Err(refusal),
             Err(_) => Err(VfsError::RefusedSync(refusal.to_string())),
         }
+    }
+
+    fn check_transaction(&self) -> VfsResult<()> {
+        if self.session.pipeline.is_none()
+            && self.get_tracer().is_some_and(|tracer| tracer.may_have_missed_write())
+        {
+            return Err(VfsError::Refused(UNOBSERVED_WRITE_REASON.into()));
+        }
+        self.get_connection().check_other_databases(self.object)
     }
 
     pub fn commit_changes(&mut self) -> VfsResult<()> {

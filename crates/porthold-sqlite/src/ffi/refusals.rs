@@ -249,6 +249,8 @@ pub(super) const DEFERRED_COMMIT_REASON: &str = "the write would commit only whe
     ignore a failure; first close that statement's cursor, and any writable blob";
 pub(super) const BUSY_WRITE_REASON: &str = "the reset of an earlier write that got SQLITE_BUSY could \
     undo this one; reset that statement first";
+pub(super) const UNOBSERVED_WRITE_REASON: &str = "the transaction may have lost writes, because it \
+    continued after a failed sqlite3_close, or after a failed COMMIT and a change of the trace callback";
 pub(super) const OPEN_CURSOR_REASON: &str = "a write was rolled back, because it could not end its \
     transaction while a writable blob or another write's cursor was open; close each of those \
     first, and before an SQL function returns";

@@ -15,7 +15,7 @@ use rusqlite::ffi::{SQLITE_OK, sqlite3, sqlite3_module, sqlite3_vtab};
 use super::api::get_api;
 use super::connection::RawConnection;
 use super::private_state::TraceLayout;
-use super::trace::Tracer;
+use super::trace::{Tracer, WriteCoverage};
 use crate::error::{VfsError, VfsResult};
 
 /// SQLite grows the array of a transaction's virtual tables when its length is a multiple of this.
@@ -88,6 +88,7 @@ pub(super) fn add_savepoint_observer(
     let layout = TraceLayout::find().expect("a tracer has a layout");
     let (count_field, array_field) = layout.get_transaction_fields(connection);
     if layout.is_ending_transaction(connection) {
+        tracer.set_write_coverage(WriteCoverage::Callback);
         return Ok(());
     }
     // SAFETY: the layout of the fields and of an entry was checked, and this thread has the connection.
@@ -102,8 +103,9 @@ pub(super) fn add_savepoint_observer(
         }
         let observer = allocate_array::<SavepointObserver>(1)?;
         // If a table's `xBegin` takes the lock, SQLite has already reserved an element for that table,
-        // and appends it with no other check. So the array must have room for both entries.
-        let capacity = (count + 2).next_multiple_of(ARRAY_INCREMENT);
+        // and appends it with no other check. The array must have room for the observer, that table,
+        // and another that the same `xBegin` writes, wherever SQLite alone would have had room for the two.
+        let capacity = (count + 3).next_multiple_of(ARRAY_INCREMENT);
         if capacity > count.next_multiple_of(ARRAY_INCREMENT) {
             let array = allocate_array::<*mut TransactionEntry>(capacity)
                 .inspect_err(|_| (get_api().free)(observer.cast()))?;
@@ -129,6 +131,7 @@ pub(super) fn add_savepoint_observer(
         (*array_field).add(count).write(observer.cast());
         *count_field += 1;
     }
+    tracer.set_write_coverage(WriteCoverage::Observer);
     Ok(())
 }
 
@@ -169,6 +172,10 @@ unsafe extern "C" fn observe_savepoint(table: *mut sqlite3_vtab, _: c_int) -> c_
 
 unsafe extern "C" fn disconnect_observer(table: *mut sqlite3_vtab) -> c_int {
     // SAFETY: SQLite passes an observer's table once, and then frees the observer.
-    unsafe { (&raw mut (*get_observer(table)).tracer).drop_in_place() };
+    let tracer = unsafe { (&raw const (*get_observer(table)).tracer).read() };
+    // The transaction continues if this is a `sqlite3_close` that returns `SQLITE_BUSY`.
+    if let Some(tracer) = tracer.upgrade() {
+        tracer.set_write_coverage(WriteCoverage::Callback);
+    }
     SQLITE_OK
 }

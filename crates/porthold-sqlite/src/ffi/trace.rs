@@ -49,6 +49,18 @@ pub(super) struct Tracer {
     refusal: Cell<Option<Refusal>>,
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
+    write_coverage: Cell<WriteCoverage>,
+}
+
+/// What gives an end event to each write of the current or last write transaction.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum WriteCoverage {
+    /// The savepoint observer, whatever the trace callback is.
+    Observer,
+    /// Only the trace callback, which has been installed since the observer was lost or omitted.
+    Callback,
+    /// A write may have had no end event.
+    Incomplete,
 }
 
 /// A statement that failed a check as it started.
@@ -92,6 +104,7 @@ impl TraceRegistration {
                 is_suspended: Cell::new(false),
                 refusal: Cell::new(None),
                 committed_statements: RefCell::default(),
+                write_coverage: Cell::new(WriteCoverage::Callback),
             })
         });
         tracer.files.borrow_mut().push(file);
@@ -115,6 +128,19 @@ impl Tracer {
     #[inline]
     pub fn is_replaced(&self) -> bool {
         !self.owns_trace(self.layout.get_trace(self.connection))
+    }
+
+    pub fn set_write_coverage(&self, coverage: WriteCoverage) {
+        self.write_coverage.set(coverage);
+    }
+
+    /// Returns whether the late reset of a busy write may have undone other writes of the transaction.
+    pub fn may_have_missed_write(&self) -> bool {
+        match self.write_coverage.get() {
+            WriteCoverage::Observer => false,
+            WriteCoverage::Callback => self.is_replaced(),
+            WriteCoverage::Incomplete => true,
+        }
     }
 
     pub fn is_compiling(&self) -> bool {
@@ -145,6 +171,9 @@ impl Tracer {
             self.application_trace.set(current);
             // These may have ended unobserved.
             self.committed_statements.borrow_mut().clear();
+            if self.write_coverage.get() == WriteCoverage::Callback {
+                self.write_coverage.set(WriteCoverage::Incomplete);
+            }
         } else if current.mask & !LEGACY_PROFILE
             == OBSERVED_EVENTS | self.application_trace.get().mask & SQLITE_TRACE_ROW
         {
