@@ -157,6 +157,14 @@ impl Credentials {
         matched.map(|(access, _)| *access)
     }
 
+    /// Returns the token that `is_proved` accepts, and its access. Without tokens, it is offered the
+    /// empty one, which has full access.
+    pub fn find_proved_token(&self, is_proved: impl Fn(&str) -> bool) -> Option<(Access, &str)> {
+        let open_access = self.tokens.is_empty().then_some((Access::ReadWrite, ""));
+        let tokens = self.tokens.iter().map(|(access, token)| (*access, token.as_str()));
+        tokens.chain(open_access).find(|(_, token)| is_proved(token))
+    }
+
     /// Returns the access that the value of an HTTP `authorization` header grants.
     pub fn authenticate_header(&self, header: Option<&[u8]>) -> Option<Access> {
         self.authenticate(header.and_then(|header| header.strip_prefix(b"Bearer ")))

@@ -17,7 +17,7 @@ const MAX_COMMIT_BYTES: usize = (64 << 20) - 1024;
 ///
 /// An id has one outcome, however often it is sent. So after [`Error::Unknown`], or after dropping the
 /// future of [`Client::commit`], pass the same `Commit` again to learn it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 #[must_use = "a commit has no effect until it is passed to `Client::commit`"]
 pub struct Commit {
     id: SmallVec<[u8; 40]>,
@@ -29,6 +29,15 @@ pub struct Commit {
     open_tokens: SmallVec<[Lsn; 2]>,
     /// Whether the next attempt is a resend.
     was_sent: bool,
+}
+
+/// One attempt of a [`Commit`], from [`Commit::start_attempt`].
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug)]
+pub struct CommitAttempt {
+    token: Lsn,
+    /// Whether an earlier attempt with `token` may have committed.
+    was_open: bool,
 }
 
 impl Default for Commit {
@@ -128,8 +137,66 @@ impl Commit {
         output.put_bulk_number(number);
         output
     }
+}
 
-    fn encode_command(&self, output: &mut Vec<u8>, token: Lsn, timeout_ms: u64) {
+/// The rules of attempts, with no I/O. `porthold-local` follows them too.
+#[doc(hidden)]
+impl Commit {
+    /// Returns the size of the request, or [`Error::Invalid`] if a port would not take it.
+    pub fn check_limits(&self) -> Result<usize> {
+        let request_bytes = self.id.len() + self.encoded_operations.len();
+        if request_bytes > MAX_COMMIT_BYTES || self.operation_count > MAX_OPERATIONS {
+            return Err(Error::Invalid(format!(
+                "operation_count={} or request_bytes={request_bytes} exceeds its limit of \
+                 {MAX_OPERATIONS} or {MAX_COMMIT_BYTES}",
+                self.operation_count
+            )));
+        }
+        Ok(request_bytes)
+    }
+
+    /// Records that an attempt with the `SESSION` value `token` is about to be sent.
+    pub fn start_attempt(&mut self, token: Lsn) -> CommitAttempt {
+        let was_open = self.open_tokens.contains(&token);
+        if !was_open {
+            self.open_tokens.push(token);
+        }
+        self.was_sent = true;
+        CommitAttempt { token, was_open }
+    }
+
+    /// Records that a node has answered `attempt` with `error`.
+    pub fn record_refusal(&mut self, attempt: CommitAttempt, error: &Error) {
+        // `TooOld` names a lost LSN, which every attempt with the same token has.
+        let settles_token = !attempt.was_open || matches!(error, Error::TooOld { .. });
+        if settles_token && !matches!(error, Error::Unknown(_)) {
+            self.open_tokens.retain(|open_token| *open_token != attempt.token);
+        }
+    }
+
+    /// Returns the token of an open attempt that must be resent before `result` may be reported.
+    pub fn find_unsettled_token(&self, result: &Result<Lsn>) -> Option<Lsn> {
+        self.open_tokens.first().copied().filter(|_| matches!(result, Err(Error::TooOld { .. })))
+    }
+
+    /// Returns the outcome of all attempts, given the `result` of the last one.
+    pub fn resolve_outcome(&self, result: Result<Lsn>) -> Result<Lsn> {
+        match result {
+            Ok(_) | Err(Error::Conflict { .. } | Error::Unknown(_) | Error::Expired(_)) => result,
+            Err(error) if !self.open_tokens.is_empty() => Err(Error::Unknown(format!(
+                "an attempt may have committed, so resend the same id; the last error was: {error}"
+            ))),
+            Err(_) => result,
+        }
+    }
+
+    /// Returns the number of words that [`Self::encode_command`] appends.
+    pub fn count_words(&self, token: Lsn) -> usize {
+        4 + 2 * usize::from(self.since.is_some()) + count_token_words(token) + self.word_count
+    }
+
+    /// Appends the words of `TXN.COMMIT`, without the header of their array.
+    pub fn encode_command(&self, output: &mut Vec<u8>, token: Lsn, timeout_ms: u64) {
         output.put_bulk(b"TXN.COMMIT");
         output.put_bulk(&self.id);
         if let Some(since) = self.since {
@@ -141,7 +208,9 @@ impl Commit {
         output.put_bulk_number(timeout_ms);
         output.extend_from_slice(&self.encoded_operations);
     }
+}
 
+impl Commit {
     /// Sends attempts until one gets an LSN, or no further one may be sent.
     async fn send_attempts(
         &mut self,
@@ -149,15 +218,7 @@ impl Commit {
         session: &Session,
         deadline: Deadline,
     ) -> Result<Lsn> {
-        let request_bytes = self.id.len() + self.encoded_operations.len();
-        if request_bytes > MAX_COMMIT_BYTES || self.operation_count > MAX_OPERATIONS {
-            return Err(Error::Invalid(format!(
-                "operation_count={} or request_bytes={request_bytes} exceeds its limit of \
-                 {MAX_OPERATIONS} or {MAX_COMMIT_BYTES}",
-                self.operation_count
-            )));
-        }
-        let word_count = 4 + 2 * usize::from(self.since.is_some()) + self.word_count;
+        let request_bytes = self.check_limits()?;
         let mut failure_count = 0;
         loop {
             let (reservation, resend_slot) = if self.was_sent {
@@ -170,28 +231,21 @@ impl Commit {
             };
             let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
             let token = session.get_token();
-            let was_open = self.open_tokens.contains(&token);
-            // Added before the wait, in which this future may be dropped.
-            if !was_open {
-                self.open_tokens.push(token);
-            }
-            let word_count = word_count + count_token_words(token);
+            // Recorded before the wait, in which this future may be dropped.
+            let attempt = self.start_attempt(token);
+            let word_count = self.count_words(token);
             let response = reservation.send_command(deadline, word_count, |output| {
                 self.encode_command(output, token, timeout_ms)
             });
-            self.was_sent = true;
             let response = response.await;
             if let Some(slot) = resend_slot {
                 shared.resend_limit.release_slot(slot, &response, deadline);
             }
             let error = match response {
                 Response::Integer(lsn) => return Ok(Lsn(lsn)),
-                Response::Lost(error) | Response::Refused(error @ Error::Unknown(_)) => error,
+                Response::Lost(error) => error,
                 Response::Refused(error) => {
-                    // `TooOld` names a lost LSN, which every attempt with `token` has.
-                    if !was_open || matches!(error, Error::TooOld { .. }) {
-                        self.open_tokens.retain(|open_token| *open_token != token);
-                    }
+                    self.record_refusal(attempt, &error);
                     error
                 }
                 _ => Error::Unknown("the reply to a commit is not an LSN".into()),
@@ -261,20 +315,10 @@ impl Client {
             session.advance_token(lsn);
         }
         // An open attempt with another token must be settled. The lost token stays, so that queries fail.
-        while let (Err(Error::TooOld { .. }), Some(&token)) = (&result, commit.open_tokens.first())
-        {
+        while let Some(token) = commit.find_unsettled_token(&result) {
             let earlier_session = Session::from_token(token);
             result = Box::pin(commit.send_attempts(&self.shared, &earlier_session, deadline)).await;
         }
-        match result {
-            Ok(_) | Err(Error::Conflict { .. } | Error::Unknown(_) | Error::Expired(_)) => {}
-            Err(error) if !commit.open_tokens.is_empty() => {
-                return Err(Error::Unknown(format!(
-                    "an attempt may have committed, so resend the same id; the last error was: {error}"
-                )));
-            }
-            Err(_) => {}
-        }
-        result
+        commit.resolve_outcome(result)
     }
 }

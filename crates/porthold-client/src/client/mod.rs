@@ -31,7 +31,7 @@ use porthold_core::{DatabaseIdentity, Result, compute_deadline};
 use porthold_net::Credentials;
 use tokio_util::sync::DropGuard;
 
-pub use commit::Commit;
+pub use commit::{Commit, CommitAttempt};
 pub use query::{PageSlice, Pages, Query, Session, Slice};
 use state::Shared;
 
