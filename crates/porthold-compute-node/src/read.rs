@@ -22,6 +22,8 @@ enum Format {
     /// Decimal text. A RESP integer would lose precision in JavaScript.
     I64,
     Hex,
+    /// The request has no slice, and only chooses an LSN.
+    Lsn,
 }
 
 /// A validated `PAGE.READ`.
@@ -102,6 +104,9 @@ impl ReadRequest {
         check_limit("slice_count", arguments.len().div_ceil(3) as u64, MAX_SLICES as u64)?;
         self.slices.clear();
         self.total_length = 0;
+        if self.format == Format::Lsn {
+            return arguments.expect_end();
+        }
         while self.slices.is_empty() || arguments.len() > 0 {
             let page = arguments.take_page(page_count)?;
             let (offset, length) =
@@ -219,7 +224,7 @@ impl ReadRequest {
             output.put_array_header(2);
             output.put_integer(page_lsn.0);
             match self.format {
-                Format::Raw => output.put_bulk(bytes),
+                Format::Raw | Format::Lsn => output.put_bulk(bytes),
                 Format::I64 => {
                     let value = i64::from_le_bytes(bytes.try_into().expect("length is 8"));
                     output.put_bulk_number(value);
@@ -255,6 +260,7 @@ fn parse_format(arguments: &mut Arguments<'_>) -> Result<Format> {
     match Keyword::new(name).as_bytes() {
         b"I64" => Ok(Format::I64),
         b"HEX" => Ok(Format::Hex),
-        _ => Err(reject_argument("format", name, "I64 or HEX")),
+        b"LSN" => Ok(Format::Lsn),
+        _ => Err(reject_argument("format", name, "I64, HEX or LSN")),
     }
 }

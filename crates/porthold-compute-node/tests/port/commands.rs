@@ -25,6 +25,8 @@ async fn reads_commits_at_each_position_and_in_each_format() {
     assert_eq!(reply.into_read(), (second - 1, vec![(first, "old".into())]));
     assert_eq!(client.call("PAGE.READ MIN 0 FORMAT I64 000002 0 8").await.into_slice(), "-5");
     assert_eq!(client.call("PAGE.READ FORMAT hex MIN 0 2 0 3").await.into_slice(), "fbffff");
+    let reply = client.call(&format!("PAGE.READ AT {first} FORMAT LSN")).await;
+    assert_eq!(reply.into_read(), (first, Vec::new()));
 }
 
 #[tokio::test]
@@ -69,7 +71,8 @@ async fn rejects_bad_input_by_value_and_changes_nothing() {
         ("PAGE.READ MIN 18446744073709551616 1 0 8", "lsn='18446744073709551616' is not"),
         ("PAGE.READ NEWEST 1 0 8", "page='NEWEST' is not"),
         ("PAGE.READ MIN 1 AT 1 1 0 8", "the position is given twice"),
-        ("PAGE.READ FORMAT F32 1 0 8", "format='F32' is not I64 or HEX"),
+        ("PAGE.READ FORMAT F32 1 0 8", "format='F32' is not I64, HEX or LSN"),
+        ("PAGE.READ FORMAT LSN 1 0 8", "wrong number of arguments"),
         ("PAGE.READ FORMAT I64 1 0 4", "length=4 is not 8"),
         ("PAGE.READ TIMEOUT 3600001 1 0 8", "timeout_ms=3600001 exceeds limit=3600000"),
         ("TXN.COMMIT a SINCE 1800000000 TIMEOUT 60000 ADD 1 0 1", "since=1800000000 is past"),
