@@ -196,7 +196,7 @@ fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
 fn put_computes(port: &PortState, output: &mut Vec<u8>) {
     let status = port.compute.get_status().log;
     let writer = status.writer.clone().unwrap_or_default();
-    let computes = port.computes.lock();
+    let computes = port.list_computes();
     let mut members = Vec::from_iter(computes.iter().map(|node| (&node.name, &node.address)));
     if let Some(address) = status.get_primary_address() {
         match members.iter_mut().find(|(name, _)| **name == writer.name) {

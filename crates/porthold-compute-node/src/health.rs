@@ -14,9 +14,11 @@ use porthold_net::{IsolationCause, LastContact};
 use porthold_protocol::NodeState;
 use tokio::time::{Instant, sleep};
 
+use crate::peers::membership::{MemberState, Membership};
 use crate::port::PortState;
 
 const PAGE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const ANNOUNCE_INTERVAL: Duration = Duration::from_millis(50);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One evaluation of a [`HealthMonitor`].
@@ -90,6 +92,25 @@ impl HealthMonitor {
     }
 }
 
+/// Makes the compute a member while it is a replica that answers `PING` with `PONG`.
+pub(crate) async fn announce_health(
+    health: Arc<HealthMonitor>,
+    compute: Compute,
+    membership: Arc<Membership>,
+) {
+    loop {
+        let is_member = compute.check_ready().is_ok()
+            && !compute.get_status().is_primary
+            && health.check_health(&compute).isolation.is_none();
+        membership.set_local_state(if is_member {
+            MemberState::Ready
+        } else {
+            MemberState::Absent
+        });
+        sleep(ANNOUNCE_INTERVAL).await;
+    }
+}
+
 /// While a shard isolates the compute, lets other candidates go first, and resigns if one is ready.
 pub(crate) async fn watch_isolation(port: Arc<PortState>) {
     let PortState { compute, health, .. } = &*port;
@@ -113,7 +134,7 @@ pub(crate) async fn watch_isolation(port: Arc<PortState>) {
 }
 
 async fn has_ready_candidate(port: &PortState) -> bool {
-    let (nodes, name) = (port.computes.lock().clone(), &port.compute.config().identity.name);
+    let (nodes, name) = (port.list_computes(), &port.compute.config().identity.name);
     let candidates = nodes
         .iter()
         .filter(|node| node.name != *name && ComputeConfig::is_node_candidate(node, &nodes));

@@ -32,6 +32,7 @@ mod metrics;
 mod node;
 #[cfg(test)]
 mod parser_tests;
+mod peers;
 mod port;
 mod prewarm;
 mod queue_delay;

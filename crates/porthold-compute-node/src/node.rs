@@ -16,11 +16,12 @@ use porthold_protocol::{
 };
 use porthold_relay::RelayedLog;
 use porthold_server::{Node, NodeContext};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinSet};
 
 use crate::acceptor::bind_unix_socket;
 use crate::control::ControlCommand;
-use crate::health::HealthMonitor;
+use crate::health::{HealthMonitor, announce_health};
+use crate::peers::membership::Membership;
 use crate::port::NodeOptions;
 use crate::prewarm::Prewarmer;
 use crate::{ClientPort, Limits, connect_relays};
@@ -44,7 +45,9 @@ struct ComputeNode {
     compute: Compute,
     port: ClientPort,
     health: Arc<HealthMonitor>,
-    health_task: AbortHandle,
+    membership: Arc<Membership>,
+    /// Dropping it aborts them.
+    _tasks: JoinSet<()>,
     /// Distinguishes a requested stop of the compute from a failure.
     is_shutting_down: AtomicBool,
     /// The prewarmer and its task, unless `prewarm` is off.
@@ -53,7 +56,6 @@ struct ComputeNode {
 
 impl Drop for ComputeNode {
     fn drop(&mut self) {
-        self.health_task.abort();
         if let Some((_, task)) = &self.prewarm {
             task.abort();
         }
@@ -95,16 +97,16 @@ pub async fn start_node_with(
         .clone()
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
     config.cache.preallocate = transport.workers().are_pinned();
+    let membership = Membership::new(&context);
     configure(&mut config);
     let (relay, relay_service) = connect_relays(cluster, transport, &node.name, log.clone());
     let compute = Compute::start_with_feed(config, log.clone(), relay.clone(), pages.clone())?;
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
-    let computes = cluster.nodes.iter().filter(|node| node.role.is_compute()).cloned().collect();
     let options = NodeOptions {
         identity: cluster.get_identity(),
         health: health.clone(),
-        computes,
+        membership: Some(membership.clone()),
         unix_listener,
     };
     let port = ClientPort::start_for_node(
@@ -119,7 +121,10 @@ pub async fn start_node_with(
     })?;
     let prewarm = (prewarmer.map(Arc::new))
         .map(|prewarmer| (prewarmer.clone(), tokio::spawn(prewarmer.run()).abort_handle()));
-    let health_task = tokio::spawn(health.clone().watch_pages(log.clone())).abort_handle();
+    let mut tasks = JoinSet::new();
+    tasks.spawn(health.clone().watch_pages(log.clone()));
+    tasks.spawn(membership.clone().run());
+    tasks.spawn(announce_health(health.clone(), compute.clone(), membership.clone()));
     Ok(Arc::new(ComputeNode {
         log,
         relay,
@@ -128,7 +133,8 @@ pub async fn start_node_with(
         compute,
         port,
         health,
-        health_task,
+        membership,
+        _tasks: tasks,
         is_shutting_down: false.into(),
         prewarm,
     }))
@@ -145,6 +151,7 @@ impl Node for ComputeNode {
         self.relay.collect_metrics(&mut metrics);
         self.pages.collect_metrics(&mut metrics);
         self.port.collect_metrics(&mut metrics);
+        self.membership.collect_metrics(&mut metrics);
         if let Some((prewarmer, _)) = &self.prewarm {
             prewarmer.collect_metrics(&mut metrics);
         }
@@ -178,12 +185,11 @@ impl Node for ComputeNode {
         if let Some((prewarmer, _)) = &self.prewarm {
             prewarmer.set_nodes(nodes);
         }
-        self.port
-            .set_computes(nodes.iter().filter(|node| node.role.is_compute()).cloned().collect());
+        self.membership.set_nodes(nodes);
     }
 
     fn list_peer_services(&self) -> Vec<FramedService> {
-        vec![self.relay_service.clone()]
+        vec![self.relay_service.clone(), self.membership.create_service()]
     }
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {

@@ -20,6 +20,7 @@ use crate::event_loop::{NewConnection, Selector, run_event_loop};
 use crate::health::{Health, HealthMonitor, watch_isolation};
 use crate::limits::{BufferBudget, Limits};
 use crate::metrics::Counters;
+use crate::peers::membership::Membership;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
@@ -42,8 +43,9 @@ pub(crate) struct PortState {
     /// Zero for a port that belongs to no cluster.
     pub(crate) identity: DatabaseIdentity,
     pub(crate) health: Arc<HealthMonitor>,
-    /// The computes of the cluster file, or else only this one, for clients to discover.
-    pub(crate) computes: Mutex<Vec<NodeConfig>>,
+    /// `None` for a port that belongs to no cluster.
+    membership: Option<Arc<Membership>>,
+    local_node: NodeConfig,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
     pub(crate) waiting_budget: BufferBudget,
@@ -56,6 +58,14 @@ pub(crate) struct PortState {
 impl PortState {
     pub(crate) fn check_health(&self) -> Health {
         self.health.check_health(&self.compute)
+    }
+
+    /// Returns the computes of the cluster, or else only this one, for clients to discover.
+    pub(crate) fn list_computes(&self) -> Vec<NodeConfig> {
+        match &self.membership {
+            Some(membership) => membership.list_computes(),
+            None => vec![self.local_node.clone()],
+        }
     }
 
     /// Returns the index of the first loop that takes new connections. A primary's first worker
@@ -88,7 +98,7 @@ impl PortState {
 pub(crate) struct NodeOptions {
     pub(crate) identity: DatabaseIdentity,
     pub(crate) health: Arc<HealthMonitor>,
-    pub(crate) computes: Vec<NodeConfig>,
+    pub(crate) membership: Option<Arc<Membership>>,
     pub(crate) unix_listener: Option<UnixListener>,
 }
 
@@ -121,13 +131,11 @@ impl ClientPort {
         compute: Compute,
         transport: &Transport,
         limits: Limits,
-        NodeOptions { identity, health, mut computes, unix_listener }: NodeOptions,
+        NodeOptions { identity, health, membership, unix_listener }: NodeOptions,
     ) -> io::Result<Self> {
-        if computes.is_empty() {
-            let identity = compute.config().identity.clone();
-            let address = identity.address.unwrap_or(listener.local_addr()?.to_string());
-            computes.push(NodeConfig::new(identity.name, Role::Replica, [address, String::new()]));
-        }
+        let writer = compute.config().identity.clone();
+        let address = writer.address.unwrap_or(listener.local_addr()?.to_string());
+        let local_node = NodeConfig::new(writer.name, Role::Replica, [address, String::new()]);
         listener.set_nonblocking(true)?;
         let capacity = transport.descriptor_budget().port_connections;
         let connections = ConnectionTable::new(
@@ -149,7 +157,8 @@ impl ClientPort {
             compute,
             identity,
             health,
-            computes: Mutex::new(computes),
+            membership,
+            local_node,
             credentials: transport.credentials().clone(),
             budget: BufferBudget::for_buffers(&limits),
             waiting_budget: BufferBudget::for_waiting_commands(&limits),
@@ -177,11 +186,6 @@ impl ClientPort {
             tasks: Mutex::new(tasks),
             _workers: transport.workers().clone(),
         })
-    }
-
-    /// Replaces the computes that `CLUSTER.NODES` lists.
-    pub(crate) fn set_computes(&self, computes: Vec<NodeConfig>) {
-        *self.state.computes.lock() = computes;
     }
 
     /// Adds the port's counters and gauges to `output`, by Prometheus name.

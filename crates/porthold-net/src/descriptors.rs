@@ -75,7 +75,11 @@ impl DescriptorBudget {
             Role::Page => page_count.div_ceil(cluster.shard_count as usize),
             Role::Log => 0,
         };
+        // Each pair of computes has a membership connection in each direction.
+        let compute_count = cluster.nodes.iter().filter(|node| node.role.is_compute()).count();
+        let watcher_count = if role.is_compute() { compute_count.saturating_sub(1) } else { 0 };
         let reserved_count = FIXED_COUNT
+            + 2 * watcher_count
             + COUNT_PER_LOG_NODE * log_count
             + if role.is_compute() { RELAY_PARENT_COUNT } else { 0 }
             + COUNT_PER_WORKER * worker_count
@@ -89,7 +93,9 @@ impl DescriptorBudget {
             )));
         }
         let count_per_connection = if role.is_compute() { 1 } else { COUNT_PER_READ_CONNECTION };
-        Ok(Self::divide(limit - reserved_count, role, count_per_connection))
+        let mut budget = Self::divide(limit - reserved_count, role, count_per_connection);
+        budget.admin_connections += watcher_count;
+        Ok(budget)
     }
 
     fn divide(shared_count: usize, role: Role, count_per_connection: usize) -> Self {

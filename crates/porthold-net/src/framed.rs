@@ -36,6 +36,8 @@ pub enum FramedServiceId {
     PageReads = 1,
     /// The log's records, from a compute that relays them.
     Relay = 2,
+    /// A compute's announcements of whether it owns pages, to another compute.
+    Membership = 4,
 }
 
 /// What a port does with the framed connections that name `id`.

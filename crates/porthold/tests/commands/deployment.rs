@@ -310,6 +310,47 @@ fn replaces_a_log_node_and_a_page_node_at_new_addresses_while_running() {
 }
 
 #[test]
+fn computes_and_clients_discover_replicas_that_are_in_no_other_cluster_file() {
+    let mut deployment = Deployment::init("--secure");
+    deployment.workspace.run("credentials");
+    deployment.create_database();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = Client::open(deployment.workspace.locate("cluster.toml"), create_options());
+    let client = runtime.block_on(client).unwrap();
+    for number in [1, 2] {
+        let mut config = deployment.load_config();
+        let addresses = [0, 1].map(|port| format!("{}.{number}:791{port}", deployment.subnet));
+        let name = format!("replica-{number}");
+        config.nodes.push(NodeConfig::new(name.clone(), Role::Replica, addresses));
+        let file = format!("{name}.toml");
+        fs::write(deployment.workspace.locate(&file), config.to_toml().unwrap()).unwrap();
+        let process = deployment.workspace.spawn(&format!("node --cluster {file} {name}"));
+        deployment.nodes.insert(name, process);
+    }
+    let cluster = Cluster::attach(deployment.workspace.locate("replica-1.toml")).unwrap();
+    let wait_for_owner_count = |expected: f64| {
+        retry_until_ok(|| {
+            let reports = runtime.block_on(cluster.get_status());
+            let mut counts = Vec::from_iter(
+                reports.iter().flat_map(|it| it.metrics.get("fleet_owners").copied()),
+            );
+            let nodes = client.list_nodes();
+            counts
+                .push(nodes.iter().filter(|node| node.is_ready && !node.is_primary).count() as f64);
+            if counts == [expected; 4] { Ok(()) } else { Err(format!("{counts:?} {nodes:?}")) }
+        });
+    };
+    wait_for_owner_count(3.0);
+    let pid = Pid::from_child(&deployment.nodes["replica-2"].0);
+    kill_process(pid, Signal::STOP).unwrap();
+    wait_for_owner_count(2.0);
+    kill_process(pid, Signal::CONT).unwrap();
+    wait_for_owner_count(3.0);
+    deployment.nodes.remove("replica-2");
+    wait_for_owner_count(2.0);
+}
+
+#[test]
 fn refuses_a_wrong_directory_a_port_in_use_and_an_open_listener() {
     let mut deployment = Deployment::init("");
     deployment.create_database();

@@ -1,0 +1,148 @@
+//! The two ends of a membership connection: the watcher, and the compute that announces its state.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{SinkExt, StreamExt};
+use porthold_core::{Error, Result};
+use porthold_net::{FramedConnection, FramedService, FramedServiceId, describe_connection_error};
+use prost::Message;
+use tokio::time::{Instant, timeout};
+
+use super::Membership;
+use super::messages::{Announcement, ComputeAddress, MAX_MESSAGE_BYTES};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A compute that is silent for this long is absent.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds connecting, sending, and the rest of a silence, after which the connection is closed.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A compute that starts connects to this one, which ends the delay.
+const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// How often an announcement lists the computes, for those that are in neither's cluster file.
+const LISTING_INTERVAL: Duration = Duration::from_secs(10);
+
+async fn run_with_timeout<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
+    let describe = |_| Error::Unavailable(format!("no progress in {CONNECTION_TIMEOUT:?}"));
+    timeout(CONNECTION_TIMEOUT, operation).await.map_err(describe)?
+}
+
+/// Cancel safe.
+async fn receive_message<T: Message + Default>(connection: &mut FramedConnection) -> Result<T> {
+    let frame = connection.next().await.unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into()));
+    T::decode(frame.map_err(describe_connection_error)?)
+        .map_err(|error| Error::Corrupt(format!("membership message: {error}")))
+}
+
+async fn send_message(connection: &mut FramedConnection, message: &impl Message) -> Result<()> {
+    let body = message.encode_to_vec();
+    run_with_timeout(async { connection.send(&body[..]).await.map_err(describe_connection_error) })
+        .await
+}
+
+impl Membership {
+    /// Follows the state of compute `index`, whose admin port is at `address`. Runs until it is cancelled.
+    pub(super) async fn watch_compute(self: Arc<Self>, index: usize, address: String) {
+        loop {
+            let mut new_watchers = self.new_watchers.subscribe();
+            let Err(error) = self.receive_announcements(index, &address).await;
+            tracing::debug!(address, %error, "cannot watch a compute");
+            self.update_directory(|directory| directory.record_failure(index, Instant::now()));
+            let wait_for_start = async { while new_watchers.recv().await != Ok(index) {} };
+            let _ = timeout(RECONNECT_DELAY.mul_f64(rand::random_range(0.5..1.5)), wait_for_start)
+                .await;
+        }
+    }
+
+    async fn receive_announcements(&self, index: usize, address: &str) -> Result<Infallible> {
+        let connect =
+            self.transport.connect_framed(address, self.identity, FramedServiceId::Membership);
+        let mut connection = run_with_timeout(connect).await?;
+        connection.codec_mut().max_body_bytes = MAX_MESSAGE_BYTES;
+        send_message(&mut connection, &self.get_local_address()).await?;
+        let name = self.directory.lock().get_node(index).name.clone();
+        loop {
+            let announcement = self.receive_announcement(index, &mut connection).await?;
+            if announcement.name != name {
+                return Err(Error::Invalid(format!(
+                    "{address} is the address of {}, not of {name}",
+                    announcement.name
+                )));
+            }
+            self.record_state(index, announcement.state());
+            if !announcement.computes.is_empty() {
+                self.update_directory(|directory| directory.add_computes(announcement.computes));
+            }
+        }
+    }
+
+    /// Waits for the next announcement of compute `index`, which is absent while it is silent.
+    async fn receive_announcement(
+        &self,
+        index: usize,
+        connection: &mut FramedConnection,
+    ) -> Result<Announcement> {
+        if let Ok(result) = timeout(SILENCE_TIMEOUT, receive_message(connection)).await {
+            return result;
+        }
+        self.update_directory(|directory| directory.record_failure(index, Instant::now()));
+        run_with_timeout(receive_message(connection)).await
+    }
+
+    fn get_local_address(&self) -> ComputeAddress {
+        let directory = self.directory.lock();
+        directory.get_node(directory.local_index).into()
+    }
+
+    /// Returns the service of the admin port through which other computes watch this one.
+    pub(crate) fn create_service(self: &Arc<Self>) -> FramedService {
+        let membership = self.clone();
+        let handler = move |connection| -> BoxFuture<'static, ()> {
+            let membership = membership.clone();
+            Box::pin(async move {
+                let Err(error) = membership.send_announcements(connection).await;
+                tracing::debug!(%error, "a watcher's connection has ended");
+            })
+        };
+        FramedService {
+            id: FramedServiceId::Membership,
+            identity: self.identity,
+            handler: Arc::new(handler),
+        }
+    }
+
+    async fn send_announcements(&self, mut connection: FramedConnection) -> Result<Infallible> {
+        let watcher: ComputeAddress = run_with_timeout(receive_message(&mut connection)).await?;
+        let record_watcher =
+            || self.update_directory(|it| it.record_watcher(watcher.clone(), Instant::now()));
+        let watcher_index = record_watcher();
+        let _ = self.new_watchers.send(watcher_index);
+        let name = self.get_local_address().name;
+        let mut changes = self.subscribe();
+        let mut next_listing_at = Instant::now();
+        loop {
+            // A replaced compute's predecessor may have become silent only since the last time.
+            if ComputeAddress::from(self.directory.lock().get_node(watcher_index)) != watcher {
+                record_watcher();
+            }
+            let state = self.get_local_state();
+            let now = Instant::now();
+            let mut announcement =
+                Announcement { name: name.clone(), state: state.into(), ..Announcement::default() };
+            if now >= next_listing_at {
+                next_listing_at = now + LISTING_INTERVAL;
+                announcement.computes = self.directory.lock().list_contacted_computes(now);
+            }
+            send_message(&mut connection, &announcement).await?;
+            let wait_for_change = async {
+                while self.get_local_state() == state {
+                    changes.changed().await.expect("the sender is in self");
+                }
+            };
+            let _ = timeout(HEARTBEAT_INTERVAL, wait_for_change).await;
+        }
+    }
+}

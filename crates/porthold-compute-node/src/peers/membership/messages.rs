@@ -1,0 +1,47 @@
+//! The messages of a membership connection. Each is one frame of Protocol Buffers.
+
+use porthold_config::{NodeConfig, Role};
+use prost::Message;
+
+use super::MemberState;
+
+pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Where a compute is. A watcher sends its own as its only message.
+#[derive(Clone, PartialEq, Eq, Message)]
+pub(super) struct ComputeAddress {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(string, tag = "2")]
+    pub address: String,
+    #[prost(string, tag = "3")]
+    pub admin_address: String,
+}
+
+/// What a compute sends to each watcher, at each change and as a heartbeat.
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct Announcement {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(enumeration = "MemberState", tag = "2")]
+    pub state: i32,
+    /// The computes that it has recently heard from. Most announcements leave it empty.
+    #[prost(message, repeated, tag = "3")]
+    pub computes: Vec<ComputeAddress>,
+}
+
+impl From<&NodeConfig> for ComputeAddress {
+    fn from(node: &NodeConfig) -> Self {
+        Self {
+            name: node.name.clone(),
+            address: node.address.clone(),
+            admin_address: node.admin_address.clone(),
+        }
+    }
+}
+
+impl From<ComputeAddress> for NodeConfig {
+    fn from(compute: ComputeAddress) -> Self {
+        Self::new(compute.name, Role::Replica, [compute.address, compute.admin_address])
+    }
+}

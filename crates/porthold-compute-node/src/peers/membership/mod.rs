@@ -1,0 +1,138 @@
+//! Each compute's view of the ready replicas, with no coordinator.
+//!
+//! A compute **watches** every other one: it connects to its admin port, names itself, and then
+//! receives announcements of its state. So an added replica is discovered by all that it watches.
+
+mod connections;
+mod directory;
+mod messages;
+mod view;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arc_swap::{ArcSwap, Guard};
+use parking_lot::Mutex;
+use porthold_config::NodeConfig;
+use porthold_core::DatabaseIdentity;
+use porthold_net::Transport;
+use porthold_server::NodeContext;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use self::directory::Directory;
+pub(crate) use self::view::{Member, MemberState, View};
+
+pub(crate) struct Membership {
+    identity: DatabaseIdentity,
+    transport: Transport,
+    directory: Mutex<Directory>,
+    /// Replaced under the lock of `directory`.
+    view: ArcSwap<View>,
+    /// Notifies of each change of `view` or of the known computes.
+    changes: watch::Sender<()>,
+    /// Notifies with the index of each compute that connects to this one.
+    new_watchers: tokio::sync::broadcast::Sender<usize>,
+}
+
+/// A watch that misses a notification of `new_watchers` connects after its delay instead.
+const NEW_WATCHER_QUEUE_LENGTH: usize = 256;
+
+impl Membership {
+    /// Creates the membership of the compute of `context`. It has no members until it [runs](Self::run).
+    pub(crate) fn new(context: &NodeContext) -> Arc<Self> {
+        Arc::new(Self {
+            identity: context.cluster.get_identity(),
+            transport: context.transport.clone_without_redirects(),
+            directory: Mutex::new(Directory::new(&context.cluster.nodes, &context.node)),
+            view: ArcSwap::default(),
+            changes: watch::Sender::default(),
+            new_watchers: tokio::sync::broadcast::Sender::new(NEW_WATCHER_QUEUE_LENGTH),
+        })
+    }
+
+    /// Returns the current view, without a lock or a write to memory that threads share.
+    #[inline]
+    pub(crate) fn get_view(&self) -> Guard<Arc<View>> {
+        self.view.load()
+    }
+
+    /// Returns a receiver that is notified after each change of the view or of the known computes.
+    /// While it is borrowed, as in the closure of `wait_for`, only [`Self::get_view`] may be called.
+    pub(crate) fn subscribe(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Returns the computes of the cluster file, and those that were discovered.
+    pub(crate) fn list_computes(&self) -> Vec<NodeConfig> {
+        self.directory.lock().list_computes()
+    }
+
+    /// Applies the nodes of the cluster file after a reload.
+    pub(crate) fn set_nodes(&self, nodes: &[NodeConfig]) {
+        self.update_directory(|directory| directory.set_file_nodes(nodes));
+    }
+
+    pub(crate) fn get_local_state(&self) -> MemberState {
+        let directory = self.directory.lock();
+        directory.get_state(directory.local_index)
+    }
+
+    /// Sets the state that this compute announces.
+    pub(crate) fn set_local_state(&self, state: MemberState) {
+        let local_index = self.directory.lock().local_index;
+        self.record_state(local_index, state);
+    }
+
+    fn record_state(&self, index: usize, state: MemberState) {
+        let mut directory = self.directory.lock();
+        if directory.record_state(index, state, Instant::now()) {
+            self.publish_view(&directory);
+        }
+    }
+
+    /// Runs `update`, and publishes the result if it differs.
+    fn update_directory<T>(&self, update: impl FnOnce(&mut Directory) -> T) -> T {
+        let describe = |it: &Directory| (it.list_members(), it.list_computes(), it.list_targets());
+        let mut directory = self.directory.lock();
+        let old_description = describe(&directory);
+        let result = update(&mut directory);
+        if describe(&directory) != old_description {
+            self.publish_view(&directory);
+        }
+        result
+    }
+
+    fn publish_view(&self, directory: &Directory) {
+        self.view.store(Arc::new(View::new(directory.list_members())));
+        self.changes.send_replace(());
+    }
+
+    /// Watches each known compute, at its current address. Runs until it is cancelled.
+    pub(crate) async fn run(self: Arc<Self>) {
+        let mut changes = self.subscribe();
+        let mut tasks = JoinSet::new();
+        let mut watches: HashMap<(usize, String), tokio::task::AbortHandle> = HashMap::new();
+        loop {
+            let targets = self.directory.lock().list_targets();
+            for ((index, _), task) in watches.extract_if(|target, _| !targets.contains(target)) {
+                task.abort();
+                self.update_directory(|directory| directory.record_failure(index, Instant::now()));
+            }
+            for target in targets {
+                watches.entry(target).or_insert_with_key(|(index, address)| {
+                    tasks.spawn(self.clone().watch_compute(*index, address.clone()))
+                });
+            }
+            while tasks.try_join_next().is_some() {}
+            changes.changed().await.expect("the sender is in self");
+        }
+    }
+
+    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        let view = self.get_view();
+        let owners = view.list_members().iter().filter(|member| member.state.is_current());
+        output.insert("fleet_owners".into(), owners.count() as f64);
+    }
+}

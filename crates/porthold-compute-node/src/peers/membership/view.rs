@@ -1,0 +1,159 @@
+//! One compute's view of the replicas at one time, and the owners that follow from it.
+
+use porthold_core::PageId;
+use porthold_routing::ownership::Ownership;
+
+/// A compute's part in the fleet's cache. Its number is part of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+#[repr(i32)]
+pub(crate) enum MemberState {
+    /// It owns nothing: it is down, silent, loading, isolated or the primary.
+    Absent = 0,
+    /// It owns its pages, and is still loading them from their previous owners.
+    Warming = 1,
+    Ready = 2,
+    /// It is shutting down, and serves its former pages to their next owners.
+    Draining = 3,
+}
+
+impl MemberState {
+    /// Returns whether the replica answers `PING` with `PONG`, which makes it an owner for clients too.
+    pub(crate) fn is_current(self) -> bool {
+        matches!(self, Self::Warming | Self::Ready)
+    }
+
+    /// Returns whether the replica was an owner before the handovers in progress.
+    fn is_previous(self) -> bool {
+        matches!(self, Self::Ready | Self::Draining)
+    }
+}
+
+/// A replica that is not [`MemberState::Absent`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Member {
+    /// A small number that stays with `name` for the life of this process.
+    pub(crate) index: usize,
+    pub(crate) name: String,
+    pub(crate) admin_address: String,
+    /// Whether it is this compute.
+    pub(crate) is_local: bool,
+    pub(crate) state: MemberState,
+}
+
+/// The owner function over some members.
+#[derive(Debug, Default)]
+pub(crate) struct Owners {
+    ownership: Ownership,
+    /// Has the indexes of `ownership`.
+    members: Vec<Member>,
+}
+
+impl Owners {
+    pub(crate) fn new(members: Vec<Member>) -> Self {
+        Self { ownership: Ownership::new(members.iter().map(|member| &member.name)), members }
+    }
+
+    #[inline]
+    pub(crate) fn find_owner(&self, page: PageId) -> Option<&Member> {
+        self.ownership.find_owner(page, |_| true).map(|index| &self.members[index])
+    }
+}
+
+/// An immutable view of the membership. Other computes may have another, which costs time only.
+#[derive(Debug, Default)]
+pub(crate) struct View {
+    members: Vec<Member>,
+    pub(crate) current: Owners,
+    /// Has no members unless a handover is in progress.
+    pub(crate) previous: Owners,
+}
+
+impl View {
+    pub(crate) fn new(members: Vec<Member>) -> Self {
+        let select_owners = |is_selected: fn(MemberState) -> bool| {
+            Owners::new(members.iter().filter(|it| is_selected(it.state)).cloned().collect())
+        };
+        let has_handover = members.iter().any(|member| member.state != MemberState::Ready);
+        let previous =
+            if has_handover { select_owners(MemberState::is_previous) } else { Owners::default() };
+        Self { current: select_owners(MemberState::is_current), previous, members }
+    }
+
+    pub(crate) fn list_members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Returns the member with [`Member::index`] `index`, unless that compute is absent.
+    pub(crate) fn find_member(&self, index: usize) -> Option<&Member> {
+        self.members.iter().find(|member| member.index == index)
+    }
+
+    /// Returns the owner of `page`, unless no replica is ready.
+    #[inline]
+    pub(crate) fn find_owner(&self, page: PageId) -> Option<&Member> {
+        self.current.find_owner(page)
+    }
+
+    /// Returns the other replica that is handing `page` to its owner, if there is one.
+    #[inline]
+    pub(crate) fn find_previous_owner(&self, page: PageId) -> Option<&Member> {
+        let previous_owner = self.previous.find_owner(page).filter(|member| !member.is_local)?;
+        let is_moving = self.find_owner(page).is_none_or(|it| it.index != previous_owner.index);
+        is_moving.then_some(previous_owner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use MemberState::{Draining, Ready, Warming};
+    use porthold_routing::ownership::{AffinityRouter, EXTENT_PAGE_COUNT};
+
+    use super::*;
+
+    /// Returns the view of `replica-0`.
+    fn create_view(states: &[MemberState]) -> View {
+        let create_member = |(index, &state)| Member {
+            index,
+            name: format!("replica-{index}"),
+            admin_address: String::new(),
+            is_local: index == 0,
+            state,
+        };
+        View::new(states.iter().enumerate().map(create_member).collect())
+    }
+
+    fn list_pages() -> impl Iterator<Item = PageId> {
+        (0..500).map(|extent| PageId(extent * EXTENT_PAGE_COUNT))
+    }
+
+    #[test]
+    fn agrees_with_the_client_library_about_each_owner() {
+        let states = [Ready, Draining, Warming, Ready, Ready];
+        let view = create_view(&states);
+        let mut router = AffinityRouter::new(1);
+        // A client lists the computes in another order.
+        for member in view.list_members().iter().rev() {
+            router.add_replica(&member.name);
+        }
+        for page in list_pages() {
+            let client_index = router.find_successor(page, |index| states[4 - index].is_current());
+            assert_eq!(view.find_owner(page).unwrap().index, 4 - client_index.unwrap());
+        }
+    }
+
+    #[test]
+    fn names_a_previous_owner_only_for_a_page_that_moves_from_another_replica() {
+        let old_view = create_view(&[Ready, Ready, Ready, Ready]);
+        let view = create_view(&[Ready, Draining, Ready, Ready, Warming]);
+        let mut moved_count = 0;
+        for page in list_pages() {
+            assert_eq!(old_view.find_previous_owner(page), None);
+            let old_index = old_view.find_owner(page).unwrap().index;
+            let has_moved = old_index != 0 && old_index != view.find_owner(page).unwrap().index;
+            let previous_index = view.find_previous_owner(page).map(|member| member.index);
+            assert_eq!(previous_index, has_moved.then_some(old_index));
+            moved_count += usize::from(has_moved);
+        }
+        assert!(moved_count > 100, "moved_count={moved_count}");
+    }
+}
