@@ -12,7 +12,7 @@ use crate::memory::fence_bypassing_stores;
 pub(crate) struct ReservedFrame {
     pub(crate) frame: FrameId,
     /// The [`hash_image`] of its contents, if the frames carry checksums.
-    pub(super) word_sum: Option<u64>,
+    pub(super) image_crc: Option<u64>,
     pub(super) is_filled: bool,
     pub(super) table_address: usize,
 }
@@ -26,8 +26,8 @@ impl ReservedFrame {
         // was stored with sequentially consistent ordering.
         unsafe { table.images.store_bypassing_cache(table.get_image_offset(self.frame), image) };
         // The hash runs while the stores drain to memory.
-        if let Some(word_sum) = &mut self.word_sum {
-            *word_sum = hash_image(image);
+        if let Some(image_crc) = &mut self.image_crc {
+            *image_crc = hash_image(image);
         }
         fence_bypassing_stores();
         self.is_filled = true;

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Release, SeqCst};
 
 use porthold_core::{Lsn, PageId, PageMut, Result};
 
-use super::checksum::{hash_identity, hash_image, hash_range};
+use super::checksum::{ImageHash, hash_identity, hash_image};
 use super::guard::PageGuard;
 use super::header::{FrameHeader, FrameId, Version, load_link, store_link};
 use super::reservation::ReservedFrame;
@@ -76,7 +76,7 @@ impl FrameWriter {
         }
         Some(ReservedFrame {
             frame,
-            word_sum: self.checksum_seed.map(|_| 0),
+            image_crc: self.checksum_seed.map(|_| 0),
             is_filled: false,
             table_address: Arc::as_ptr(&self.table).addr(),
         })
@@ -86,12 +86,12 @@ impl FrameWriter {
     /// [`FrameEditor::set_state`].
     pub(crate) fn edit_reserved(
         &mut self,
-        ReservedFrame { frame, word_sum, is_filled, .. }: ReservedFrame,
+        ReservedFrame { frame, image_crc, is_filled, .. }: ReservedFrame,
         page: PageId,
         version: Version,
     ) -> FrameEditor<'_> {
         assert!(is_filled);
-        let mut editor = self.create_editor(frame, word_sum);
+        let mut editor = self.create_editor(frame, image_crc);
         editor.version = version;
         editor.lsn = version.page_lsn;
         editor.section.0.page.set(page.0);
@@ -123,19 +123,18 @@ impl FrameWriter {
         true
     }
 
-    /// Edits an open frame. `word_sum` is that of its contents, if they were replaced.
+    /// Edits an open frame. `image_crc` is that of its contents, if they were replaced.
     #[inline(always)]
-    fn create_editor(&mut self, frame: FrameId, word_sum: Option<u64>) -> FrameEditor<'_> {
+    fn create_editor(&mut self, frame: FrameId, image_crc: Option<u64>) -> FrameEditor<'_> {
         let undo_bytes = self.undo.end_position as usize;
         self.undo_prefaulter.advance(undo_bytes, &self.table, |table| &table.undo_ring);
         let section = WriteSection(self.table.get_header(frame));
         let version = section.0.load_version();
         let checksum = self.checksum_seed.map(|seed| RunningChecksum {
             seed,
-            word_sum: word_sum.unwrap_or_else(|| {
+            image_hash: ImageHash::new(image_crc.unwrap_or_else(|| {
                 section.0.checksum.get().wrapping_sub(hash_identity(section.0, seed))
-            }),
-            open_range: 0..0,
+            })),
         });
         let image = OpenImage {
             table: &self.table,
@@ -164,9 +163,9 @@ impl FrameWriter {
     pub(crate) fn update_state(&mut self, frame: FrameId, update: impl FnOnce(u32) -> u32) {
         let header = self.table.get_header(frame);
         let hash = || self.checksum_seed.map_or(0, |seed| hash_identity(header, seed));
-        let word_sum = header.checksum.get().wrapping_sub(hash());
+        let image_crc = header.checksum.get().wrapping_sub(hash());
         header.state.store(update(header.state.get()), Release);
-        header.checksum.set(word_sum.wrapping_add(hash()));
+        header.checksum.set(image_crc.wrapping_add(hash()));
     }
 
     pub(crate) fn is_checksum_valid(&self, frame: FrameId) -> bool {
@@ -357,20 +356,7 @@ pub(crate) struct FrameEditor<'a> {
 
 struct RunningChecksum {
     seed: u64,
-    /// The sum of the hashes of the blocks outside `open_range`.
-    word_sum: u64,
-    open_range: Range<usize>,
-}
-
-impl RunningChecksum {
-    /// Ends the writes to the open range, and opens `range`.
-    fn open(&mut self, image: &[u8], range: Range<usize>) {
-        let closed_range = std::mem::replace(&mut self.open_range, range.clone());
-        self.word_sum = self
-            .word_sum
-            .wrapping_add(hash_range(image, closed_range))
-            .wrapping_sub(hash_range(image, range));
-    }
+    image_hash: ImageHash,
 }
 
 impl Drop for FrameEditor<'_> {
@@ -378,11 +364,11 @@ impl Drop for FrameEditor<'_> {
     fn drop(&mut self) {
         let image = self.image.flush();
         if let Some(checksum) = &mut self.checksum {
-            checksum.open(image, 0..0);
+            let image_crc = checksum.image_hash.close_range(image);
             let header = self.section.0;
             header
                 .checksum
-                .set(checksum.word_sum.wrapping_add(hash_identity(header, checksum.seed)));
+                .set(image_crc.wrapping_add(hash_identity(header, checksum.seed)));
         }
     }
 }
@@ -455,7 +441,7 @@ impl FrameEditor<'_> {
         let depth = &self.section.0.undo_depth;
         depth.set(depth.get().saturating_add(1));
         if let Some(checksum) = &mut self.checksum {
-            checksum.open(image, range);
+            checksum.image_hash.open_range(image, range);
         }
     }
 }

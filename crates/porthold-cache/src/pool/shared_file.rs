@@ -27,8 +27,8 @@ use crate::memory::{HUGE_PAGE_BYTES, Region, SharedTable, allocate_range};
 use crate::sync::AtomicU64;
 
 /// A file of another version is emptied. Version 1 had no proof of its history, and versions 2
-/// and 3 other checksums.
-const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 4 };
+/// to 4 other checksums.
+const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 5 };
 const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
 const MARKER_BYTES: usize = 64 << 10;
 const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;
