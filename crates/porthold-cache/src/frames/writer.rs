@@ -366,9 +366,7 @@ impl Drop for FrameEditor<'_> {
         if let Some(checksum) = &mut self.checksum {
             let image_crc = checksum.image_hash.close_range(image);
             let header = self.section.0;
-            header
-                .checksum
-                .set(image_crc.wrapping_add(hash_identity(header, checksum.seed)));
+            header.checksum.set(image_crc.wrapping_add(hash_identity(header, checksum.seed)));
         }
     }
 }

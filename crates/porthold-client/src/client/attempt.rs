@@ -1,10 +1,12 @@
 //! One attempt of a read: its request, and the check of its reply.
 
+use std::time::Duration;
+
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::RespBuffer;
 use tokio::time::Instant;
 
-use super::call::{PendingResponse, Reservation, compute_timeout_ms};
+use super::call::{PendingResponse, Reservation, convert_timeout};
 use super::query::{Pages, Position, Session, Slice, count_token_words, put_token};
 
 /// An estimate of a slice's length in a request.
@@ -17,6 +19,8 @@ pub(super) struct Read<'a, F> {
     pub slices: &'a [Slice],
     /// When the node must answer.
     pub deadline: Instant,
+    /// When the caller stops waiting.
+    pub expires_at: Instant,
     /// Called before each attempt is sent, with the index of its node.
     pub trace_attempt: F,
 }
@@ -37,8 +41,18 @@ impl<F: FnMut(usize)> Read<'_, F> {
     /// Sends the read to the node of `reservation`, unless its deadline has passed.
     #[inline]
     pub fn send_attempt<'a>(&mut self, reservation: Reservation<'a>) -> Result<Attempt<'a>> {
+        self.send_timed_attempt(reservation, self.deadline - Instant::now())
+    }
+
+    /// As [`Self::send_attempt`], for a caller that knows the `remaining_time` until the deadline.
+    #[inline]
+    pub fn send_timed_attempt<'a>(
+        &mut self,
+        reservation: Reservation<'a>,
+        remaining_time: Duration,
+    ) -> Result<Attempt<'a>> {
         let node_index = reservation.node_index;
-        let timeout_ms = compute_timeout_ms(self.deadline)?;
+        let timeout_ms = convert_timeout(remaining_time)?;
         (self.trace_attempt)(node_index);
         let token = self.session.get_token();
         // `MIN` checks the token itself, and a read at or below the token cannot raise it.
@@ -50,9 +64,14 @@ impl<F: FnMut(usize)> Read<'_, F> {
         let word_count = 5 - usize::from(matches!(self.position, Position::Latest))
             + count_token_words(checked_token)
             + 3 * self.slices.len();
-        let response = reservation.send_command(self.deadline, word_count, |output| {
-            encode_read(output, self.position, token, checked_token, timeout_ms, self.slices);
-        });
+        let response = reservation.send_expiring_command(
+            self.deadline,
+            self.expires_at,
+            word_count,
+            |output| {
+                encode_read(output, self.position, token, checked_token, timeout_ms, self.slices);
+            },
+        );
         Ok(Attempt { node_index, token, response })
     }
 

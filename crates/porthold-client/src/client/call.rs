@@ -12,7 +12,7 @@ use porthold_routing::ErrorClass;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::link::TARGET_BATCH_REQUESTS;
+use super::link::{REPLY_GRACE, TARGET_BATCH_REQUESTS};
 use super::state::{Caller, Request, RequestKind, Response, Shared, State, WINDOW_PERMITS};
 
 const BYTES_PER_PERMIT: usize = 16 << 10;
@@ -81,23 +81,26 @@ impl Shared {
         request_bytes: usize,
         deadline: Instant,
     ) -> Result<Reservation<'_>> {
-        let permit_count = count_permits(request_bytes);
-        {
-            let mut state = self.state.lock();
-            if let Some(node_index) = state.choose_node(route)
-                && let Ok(permits) = state.nodes[node_index].window.try_acquire_many(permit_count)
-                && let Ok(slots) = state.nodes[node_index]
-                    .commit_window
-                    .slots
-                    .try_acquire_many(route.count_commit_slots())
-            {
-                permits.forget();
-                slots.forget();
-                return Ok(Reservation { shared: self, route, node_index, permit_count });
-            }
+        if let Some(reservation) = self.try_reserve_node(route, request_bytes) {
+            return Ok(reservation);
         }
         // The box keeps the future of every call small.
-        Box::pin(self.wait_for_node(route, permit_count, None, deadline)).await
+        Box::pin(self.wait_for_node(route, count_permits(request_bytes), None, deadline)).await
+    }
+
+    /// As [`Self::reserve_node`], if that need not wait.
+    #[inline]
+    pub fn try_reserve_node(&self, route: Route, request_bytes: usize) -> Option<Reservation<'_>> {
+        let permit_count = count_permits(request_bytes);
+        let mut state = self.state.lock();
+        let node_index = state.choose_node(route)?;
+        let node = &state.nodes[node_index];
+        let permits = node.window.try_acquire_many(permit_count).ok()?;
+        if matches!(route, Route::Primary) {
+            node.commit_window.slots.try_acquire().ok()?.forget();
+        }
+        permits.forget();
+        Some(Reservation { shared: self, route, node_index, permit_count })
     }
 
     /// As [`Self::reserve_node`] for the resend of a commit, which needs a slot of `resend_limit` too.
@@ -224,7 +227,13 @@ pub(super) fn describe_no_reply(node_name: &str) -> Error {
 /// Returns the `TIMEOUT` argument of an attempt that starts now.
 #[inline]
 pub(super) fn compute_timeout_ms(deadline: Instant) -> Result<u64> {
-    match (deadline - Instant::now()).min(MAX_ATTEMPT_TIMEOUT) {
+    convert_timeout(deadline - Instant::now())
+}
+
+/// Returns the `TIMEOUT` argument of an attempt that has `remaining_time`.
+#[inline]
+pub(super) fn convert_timeout(remaining_time: Duration) -> Result<u64> {
+    match remaining_time.min(MAX_ATTEMPT_TIMEOUT) {
         Duration::ZERO => Err(describe_no_reply("client")),
         remaining => Ok((remaining.as_nanos() as u64).div_ceil(1_000_000)),
     }
@@ -242,8 +251,20 @@ impl<'a> Reservation<'a> {
     /// Adds a command to the node's batch. `encode_command` appends its `word_count` words.
     #[inline]
     pub fn send_command(
+        self,
+        deadline: Instant,
+        word_count: usize,
+        encode_command: impl FnOnce(&mut Vec<u8>),
+    ) -> PendingResponse<'a> {
+        self.send_expiring_command(deadline, deadline + REPLY_GRACE, word_count, encode_command)
+    }
+
+    /// As [`Self::send_command`]. The response is [`Response::Lost`] if none arrives by `expires_at`.
+    #[inline]
+    pub fn send_expiring_command(
         mut self,
         deadline: Instant,
+        expires_at: Instant,
         word_count: usize,
         encode_command: impl FnOnce(&mut Vec<u8>),
     ) -> PendingResponse<'a> {
@@ -255,6 +276,7 @@ impl<'a> Reservation<'a> {
         let kind = self.route.get_request_kind();
         let mut request = Request {
             deadline,
+            expires_at,
             permit_count: 0,
             kind,
             sent_at: None,
@@ -272,7 +294,11 @@ impl<'a> Reservation<'a> {
             put_tag(&mut node.batch, tag, word_count);
             encode_command(&mut node.batch);
             node.batch_request_count += 1;
-            if matches!(node.batch_request_count, 1 | TARGET_BATCH_REQUESTS) {
+            let is_next_expiry = node.next_expiry.is_none_or(|expiry| expires_at < expiry);
+            if is_next_expiry {
+                node.next_expiry = Some(expires_at);
+            }
+            if is_next_expiry || matches!(node.batch_request_count, 1 | TARGET_BATCH_REQUESTS) {
                 link_waker = node.link_waker.take();
             }
         } else {

@@ -136,6 +136,8 @@ struct Link<'a> {
     /// next steps would be held anyway, and a wake-up for each reply is costly at both ends.
     polled_at: Option<Instant>,
     tick: Pin<Box<Sleep>>,
+    /// Follows the node's `next_expiry`, so that no call needs a timer of its own.
+    expiry_timer: Pin<Box<Sleep>>,
     heartbeat: &'a mut Heartbeat,
     /// Since when the node has been [`Liveness::Lost`].
     lost_at: Option<Instant>,
@@ -184,6 +186,7 @@ impl<'a> Link<'a> {
             tick_small_batch_count: 0,
             polled_at: None,
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
+            expiry_timer: Box::pin(sleep_until(now)),
             heartbeat,
             lost_at: None,
             probed_at: now,
@@ -220,6 +223,7 @@ impl<'a> Link<'a> {
             let _ = socket.poll_output(context)?;
         }
         self.send_batch(context, now)?;
+        self.expire_requests(context);
         if let Some(polled_at) = self.polled_at {
             if self.poll_batch_delay(context, polled_at).is_pending() {
                 return Ok(());
@@ -245,6 +249,23 @@ impl<'a> Link<'a> {
             context.waker().wake_by_ref();
         }
         result
+    }
+
+    /// Ends the calls that have expired. It must follow the registration of `link_waker`.
+    fn expire_requests(&mut self, context: &mut Context<'_>) {
+        let mut state = self.shared.state.lock();
+        let node = &mut state.nodes[self.index];
+        while let Some(expiry) = node.next_expiry {
+            if self.expiry_timer.deadline() != expiry {
+                self.expiry_timer.as_mut().reset(expiry);
+            }
+            if self.expiry_timer.poll_unpin(context).is_pending() {
+                break;
+            }
+            node.expire_requests(Instant::now(), &mut self.wakers);
+        }
+        drop(state);
+        self.wakers.drain(..).for_each(Waker::wake);
     }
 
     /// Resolves `max_batch_delay` after `start`, or at once if no timer can be created.
@@ -330,7 +351,7 @@ impl<'a> Link<'a> {
         }
     }
 
-    /// Ends the wait of calls that are overdue or that another node should take, and sends heartbeats.
+    /// Ends the wait of calls that another node should take, and sends heartbeats.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
         self.is_busy = std::mem::take(&mut self.tick_request_count) >= BUSY_TICK_REQUESTS;
         let is_polled = std::mem::take(&mut self.tick_small_batch_count) >= POLLING_TICK_BATCHES
@@ -380,7 +401,7 @@ impl<'a> Link<'a> {
             } else {
                 (is_silent && has_other_node) || has_better_node
             };
-            if should_move || now >= request.deadline + REPLY_GRACE {
+            if should_move {
                 let response = Response::Lost(describe_no_reply(&node.identity.name));
                 request.deliver_response(response, &mut self.wakers);
             }

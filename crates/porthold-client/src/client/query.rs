@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
 use porthold_protocol::resp::{RespBuffer, SliceSpan};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::affinity::Outcome;
 use super::attempt::{Attempt, Read};
-use super::call::{Route, describe_no_reply};
+use super::call::Route;
 use super::link::REPLY_GRACE;
 use super::state::Response;
 use super::{Client, compute_deadline};
@@ -272,12 +272,15 @@ impl Query<'_> {
         let query_deadline =
             *self.deadline.get_or_insert_with(|| compute_deadline(shared.options.timeout));
         // The node's own `TIMEOUT` names the cause, so it must arrive by `query_deadline`.
-        let deadline = query_deadline - REPLY_GRACE.min((query_deadline - Deadline::now()) / 4);
+        let remaining_time = query_deadline - Deadline::now();
+        let grace = REPLY_GRACE.min(remaining_time / 4);
+        let deadline = query_deadline - grace;
         let mut read = Read {
             session: self.session,
             position: self.position,
             slices,
             deadline,
+            expires_at: query_deadline,
             trace_attempt,
         };
         let page = self.get_routing_page(slices);
@@ -293,9 +296,14 @@ impl Query<'_> {
         let mut failure_count = 0;
         loop {
             let route = Route::Any { preferred_index, failed_index };
-            let reservation =
-                shared.reserve_node(route, read.estimate_request_bytes(), deadline).await?;
-            let attempt = read.send_attempt(reservation)?;
+            let request_bytes = read.estimate_request_bytes();
+            let attempt = if failure_count == 0
+                && let Some(reservation) = shared.try_reserve_node(route, request_bytes)
+            {
+                read.send_timed_attempt(reservation, remaining_time - grace)?
+            } else {
+                read.send_attempt(shared.reserve_node(route, request_bytes, deadline).await?)?
+            };
             let sent_at = page.map(|_| Instant::now());
             let Outcome { node_index, token, response } = match page.zip(sent_at) {
                 Some((page, sent_at)) => {
@@ -305,10 +313,7 @@ impl Query<'_> {
                 }
                 None => {
                     let Attempt { node_index, token, response } = attempt;
-                    let response = timeout_at(query_deadline, response).await.map_err(|_| {
-                        describe_no_reply(shared.state.lock().endpoints.get_name(node_index))
-                    })?;
-                    Outcome { node_index, token, response }
+                    Outcome { node_index, token, response: response.await }
                 }
             };
             let error = match response {

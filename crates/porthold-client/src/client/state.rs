@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::call::describe_no_reply;
 use super::commit_window::CommitWindow;
 use super::resend_limit::ResendLimit;
 use super::{ClientOptions, ClientStatistics, NodeAddress, Pages, link};
@@ -70,13 +71,18 @@ pub(super) struct Node {
     pub batch_request_count: usize,
     pub sent_request_count: u64,
     pub sent_batch_count: u64,
+    /// No waiting call expires before this time. The link keeps one timer for it.
+    pub next_expiry: Option<Instant>,
     /// Set while the node's link waits for `batch` to grow.
     pub link_waker: Option<Waker>,
 }
 
 /// A request, until its node has answered and its caller has left.
 pub(super) struct Request {
+    /// When the node must answer.
     pub deadline: Instant,
+    /// When its caller stops waiting.
+    pub expires_at: Instant,
     /// Its part of the node's window, or 0 once it is answered or its connection has ended.
     pub permit_count: u32,
     pub kind: RequestKind,
@@ -162,6 +168,7 @@ impl Shared {
             batch_request_count: 0,
             sent_request_count: 0,
             sent_batch_count: 0,
+            next_expiry: None,
             link_waker: None,
         });
         self.spawn_task(link::run_links(self.clone(), index));
@@ -240,6 +247,22 @@ impl Node {
     #[inline]
     pub fn is_usable(&self) -> bool {
         self.is_reachable && self.is_ready
+    }
+
+    /// Ends the wait of the calls that have expired by `now`, and updates `next_expiry`.
+    pub fn expire_requests(&mut self, now: Instant, wakers: &mut Vec<Waker>) {
+        self.next_expiry = None;
+        for request in self.requests.values_mut() {
+            if !matches!(request.caller, Caller::Waiting(_)) {
+                continue;
+            }
+            if now >= request.expires_at {
+                let response = Response::Lost(describe_no_reply(&self.identity.name));
+                request.deliver_response(response, wakers);
+            } else if self.next_expiry.is_none_or(|expiry| request.expires_at < expiry) {
+                self.next_expiry = Some(request.expires_at);
+            }
+        }
     }
 }
 

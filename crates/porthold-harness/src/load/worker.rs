@@ -19,8 +19,9 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, ReadBuf};
+use tokio::runtime::{Builder, LocalOptions};
 use tokio::sync::Semaphore;
-use tokio::task::{LocalSet, spawn_local, unconstrained};
+use tokio::task::{spawn_local, unconstrained};
 
 use super::commits::{Commit, WriterRouter};
 use super::connections::{ConnectionPool, OperationKey, Pending, REPLY_GRACE_US};
@@ -93,7 +94,8 @@ pub(super) fn run_worker(
     (query_recorder, commit_recorder): (Recorder<QueryRecord>, Recorder<CommitRecord>),
 ) -> Result<()> {
     plan.cpu.map_or(Ok(()), |cpu| porthold_core::set_thread_cpus(&[cpu]))?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // In a `LocalSet`, the library's task would run again before the queries that it has woken.
+    let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let _runtime_guard = runtime.enter();
     let uses_library = state.workload.interface == Interface::Client;
     let counts = &plan.connection_counts[..];
@@ -124,7 +126,7 @@ pub(super) fn run_worker(
         let create_library = || Rc::new(Library::new(state.clone(), worker.clone(), counts));
         RefCell::new(create_worker(uses_library.then(create_library)))
     });
-    LocalSet::new().block_on(&runtime, async {
+    runtime.block_on(async {
         let permits: Rc<[_]> =
             state.computes.iter().map(|_| Semaphore::new(MAX_CONNECTS_IN_FLIGHT)).collect();
         for index in 0..worker.borrow().pool.count_connections() {
