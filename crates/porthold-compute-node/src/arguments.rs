@@ -57,6 +57,22 @@ pub(crate) fn check_limit(parameter: &str, value: u64, limit: u64) -> Result<()>
     Ok(())
 }
 
+/// Fails unless the database has `page`.
+#[inline]
+pub(crate) fn check_page(page: u64, page_count: u64) -> Result<PageId> {
+    if page >= page_count {
+        return Err(Error::Invalid(format!("page={page} is not below page_count={page_count}")));
+    }
+    Ok(PageId(page))
+}
+
+/// Fails if `timeout_ms` is above `MAX_TIMEOUT`.
+#[inline]
+pub(crate) fn convert_timeout(timeout_ms: u64) -> Result<Duration> {
+    check_limit("timeout_ms", timeout_ms, MAX_TIMEOUT.as_millis() as u64)?;
+    Ok(Duration::from_millis(timeout_ms))
+}
+
 /// Stores an option's value, and fails if the command already gave one.
 #[inline]
 pub(crate) fn set_option<T>(option: &mut Option<T>, parameter: &str, value: T) -> Result<()> {
@@ -141,22 +157,16 @@ pub(crate) trait TypedArguments<'a>: Iterator<Item = &'a [u8]> + Clone {
 
     #[inline]
     fn take_page(&mut self, page_count: u64) -> Result<PageId> {
-        let page = self.take_u64("page")?;
-        if page >= page_count {
-            return Err(Error::Invalid(format!(
-                "page={page} is not below page_count={page_count}"
-            )));
-        }
-        Ok(PageId(page))
+        check_page(self.take_u64("page")?, page_count)
     }
 
+    #[inline]
     fn take_timeout(&mut self) -> Result<Duration> {
-        let timeout_ms = self.take_u64("timeout_ms")?;
-        check_limit("timeout_ms", timeout_ms, MAX_TIMEOUT.as_millis() as u64)?;
-        Ok(Duration::from_millis(timeout_ms))
+        convert_timeout(self.take_u64("timeout_ms")?)
     }
 
     /// Fails if any argument is left.
+    #[inline]
     fn expect_end(&self) -> Result<()> {
         self.clone().next().map_or(Ok(()), |argument| {
             let argument = quote_argument(argument);

@@ -5,10 +5,13 @@ use std::time::Duration;
 
 use porthold_compute::{Compute, PendingRead, Position, ReadOptions, Slice};
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, Result};
-use porthold_protocol::resp::{Arguments, RespBuffer};
+use porthold_protocol::resp::{
+    Arguments, PackedPosition, PackedRead, RespBuffer, encode_packed_reply,
+};
 
 use crate::arguments::{
-    DEFAULT_TIMEOUT, Keyword, TypedArguments, check_limit, reject_argument, set_option,
+    DEFAULT_TIMEOUT, Keyword, TypedArguments, check_limit, check_page, convert_timeout,
+    reject_argument, set_option,
 };
 use crate::limits::MAX_SLICES;
 
@@ -24,6 +27,8 @@ enum Format {
     Hex,
     /// The request has no slice, and only chooses an LSN.
     Lsn,
+    /// One bulk string for the whole reply.
+    Packed,
 }
 
 /// A validated `PAGE.READ`.
@@ -73,6 +78,11 @@ impl Default for ReadRequest {
 impl ReadRequest {
     /// Replaces this request, reusing its memory. After an error it is unspecified.
     pub(crate) fn parse(&mut self, mut arguments: Arguments<'_>, page_count: u64) -> Result<()> {
+        if arguments.peek().is_some_and(|word| word.eq_ignore_ascii_case(b"PACKED")) {
+            arguments.next();
+            self.parse_packed(arguments.take_bytes("packed_read")?, page_count)?;
+            return arguments.expect_end();
+        }
         let (mut position, mut timeout, mut format, mut token) = (None, None, None, None);
         while let Some(option) =
             arguments.peek().filter(|word| word.first().is_some_and(u8::is_ascii_alphabetic))
@@ -111,19 +121,49 @@ impl ReadRequest {
             let page = arguments.take_page(page_count)?;
             let (offset, length) =
                 (arguments.take_usize("offset")?, arguments.take_usize("length")?);
-            if offset.saturating_add(length) > PAGE_SIZE {
-                return Err(Error::Invalid(format!(
-                    "page={page} offset={offset} length={length} ends past page_size={PAGE_SIZE}"
-                )));
-            }
+            self.push_slice(Slice { page, offset, length })?;
             if self.format == Format::I64 && length != 8 {
                 return Err(Error::Invalid(format!(
                     "length={length} is not 8, as FORMAT I64 requires"
                 )));
             }
-            self.slices.push(Slice { page, offset, length });
-            self.total_length += length;
         }
+        Ok(())
+    }
+
+    #[inline]
+    fn parse_packed(&mut self, argument: &[u8], page_count: u64) -> Result<()> {
+        let (read, slices) = PackedRead::decode_argument(argument)?;
+        self.position = match read.position {
+            PackedPosition::Latest => Position::Latest,
+            PackedPosition::Min(lsn) => Position::Min(lsn),
+            PackedPosition::At(lsn) => Position::At(lsn),
+        };
+        self.timeout = convert_timeout(read.timeout_ms.into())?;
+        self.token = read.token;
+        self.format = Format::Packed;
+        check_limit("slice_count", slices.len() as u64, MAX_SLICES as u64)?;
+        self.slices.clear();
+        self.total_length = 0;
+        for slice in slices {
+            self.push_slice(Slice {
+                page: check_page(slice.page.0, page_count)?,
+                offset: slice.offset as usize,
+                length: slice.length as usize,
+            })?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn push_slice(&mut self, Slice { page, offset, length }: Slice) -> Result<()> {
+        if offset.saturating_add(length) > PAGE_SIZE {
+            return Err(Error::Invalid(format!(
+                "page={page} offset={offset} length={length} ends past page_size={PAGE_SIZE}"
+            )));
+        }
+        self.slices.push(Slice { page, offset, length });
+        self.total_length += length;
         Ok(())
     }
 
@@ -215,6 +255,11 @@ impl ReadRequest {
 
     /// Appends the reply for `data`, which this request produced.
     pub(crate) fn encode_reply(&self, data: &ReadData, output: &mut Vec<u8>) {
+        if self.format == Format::Packed {
+            let lengths = self.slices.iter().map(|slice| slice.length);
+            let slices = data.page_lsns.iter().copied().zip(lengths);
+            return encode_packed_reply(data.lsn, slices, &data.bytes[..self.total_length], output);
+        }
         output.put_array_header(1 + self.slices.len());
         output.put_integer(data.lsn.0);
         let mut rest = &data.bytes[..];
@@ -224,7 +269,7 @@ impl ReadRequest {
             output.put_array_header(2);
             output.put_integer(page_lsn.0);
             match self.format {
-                Format::Raw | Format::Lsn => output.put_bulk(bytes),
+                Format::Raw | Format::Lsn | Format::Packed => output.put_bulk(bytes),
                 Format::I64 => {
                     let value = i64::from_le_bytes(bytes.try_into().expect("length is 8"));
                     output.put_bulk_number(value);

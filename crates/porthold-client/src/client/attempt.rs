@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn, Result};
-use porthold_protocol::resp::RespBuffer;
+use porthold_protocol::resp::{PackedPosition, PackedRead, PackedSlice};
 use tokio::time::Instant;
 
 use super::call::{PendingResponse, Reservation, convert_timeout};
-use super::query::{Pages, Position, Session, Slice, count_token_words, put_token};
+use super::query::{Pages, Position, Session, Slice};
 
-/// An estimate of a slice's length in a request.
+/// An estimate of what a slice occupies in a request, and on the node while that runs.
 const ENCODED_SLICE_BYTES: usize = 40;
 
 /// What the attempts of one read have in common.
@@ -61,16 +61,17 @@ impl<F: FnMut(usize)> Read<'_, F> {
             Position::At(lsn) if lsn <= token => Lsn(0),
             _ => token,
         };
-        let word_count = 5 - usize::from(matches!(self.position, Position::Latest))
-            + count_token_words(checked_token)
-            + 3 * self.slices.len();
+        let position = match self.position {
+            Position::Latest => PackedPosition::Latest,
+            Position::Session => PackedPosition::Min(token),
+            Position::At(lsn) => PackedPosition::At(lsn),
+        };
+        let read = PackedRead { position, timeout_ms: timeout_ms as u32, token: checked_token };
         let response = reservation.send_expiring_command(
             self.deadline,
             self.expires_at,
-            word_count,
-            |output| {
-                encode_read(output, self.position, token, checked_token, timeout_ms, self.slices);
-            },
+            PackedRead::WORD_COUNT,
+            |output| read.encode_command(self.slices.iter().map(pack_slice), output),
         );
         Ok(Attempt { node_index, token, response })
     }
@@ -96,32 +97,9 @@ impl<F: FnMut(usize)> Read<'_, F> {
     }
 }
 
-fn encode_read(
-    output: &mut Vec<u8>,
-    position: Position,
-    token: Lsn,
-    checked_token: Lsn,
-    timeout_ms: u64,
-    slices: &[Slice],
-) {
-    output.extend_from_slice(b"$9\r\nPAGE.READ\r\n");
-    match position {
-        Position::Latest => output.extend_from_slice(b"$6\r\nLATEST\r\n"),
-        Position::Session => {
-            output.extend_from_slice(b"$3\r\nMIN\r\n");
-            output.put_bulk_number(token.0);
-        }
-        Position::At(lsn) => {
-            output.extend_from_slice(b"$2\r\nAT\r\n");
-            output.put_bulk_number(lsn.0);
-        }
-    }
-    put_token(output, checked_token);
-    output.extend_from_slice(b"$7\r\nTIMEOUT\r\n");
-    output.put_bulk_number(timeout_ms);
-    for slice in slices {
-        output.put_bulk_number(slice.page.0);
-        output.put_bulk_number(slice.offset);
-        output.put_bulk_number(slice.length);
-    }
+/// A value that does not fit is past the end of a page either way, which the node reports.
+#[inline]
+fn pack_slice(slice: &Slice) -> PackedSlice {
+    let convert = |value: usize| u32::try_from(value).unwrap_or(u32::MAX);
+    PackedSlice { page: slice.page, offset: convert(slice.offset), length: convert(slice.length) }
 }

@@ -12,7 +12,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, select_ok};
 use porthold_core::{Error, Result};
 use porthold_net::{LazyTimer, Stream};
-use porthold_protocol::resp::SliceSpan;
 use porthold_routing::Liveness;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -148,7 +147,6 @@ struct Link<'a> {
     /// What the requests in flight fail with.
     failure: Error,
     /// Scratch space.
-    spans: Vec<SliceSpan>,
     responses: Vec<(u64, Response)>,
     wakers: Vec<Waker>,
 }
@@ -192,7 +190,6 @@ impl<'a> Link<'a> {
             probed_at: now,
             queued_at: now,
             failure: Error::Unavailable("the client's runtime has shut down".into()),
-            spans: Vec::new(),
             responses: Vec::new(),
             wakers: Vec::new(),
         }
@@ -234,7 +231,7 @@ impl<'a> Link<'a> {
         let (mut result, mut has_input) = (Ok(()), false);
         for (index, socket) in self.sockets.iter_mut().enumerate() {
             let is_probed = socket.has_unanswered_probe();
-            let poll = socket.poll_input(context, &mut self.spans, &mut self.responses);
+            let poll = socket.poll_input(context, &mut self.responses);
             if let Poll::Ready(socket_result) = poll {
                 self.rotation.record_input(index, now);
                 if is_probed {

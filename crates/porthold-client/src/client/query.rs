@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
-use porthold_protocol::resp::{RespBuffer, SliceSpan};
+use porthold_protocol::resp::{PackedReply, RespBuffer};
 use tokio::time::Instant;
 
 use super::affinity::Outcome;
@@ -16,7 +16,6 @@ use super::{Client, compute_deadline};
 
 /// The most slices that a port reads in one request.
 const MAX_SLICES: usize = 4096;
-const SPAN_BYTES: usize = size_of::<u128>();
 
 /// The highest LSN that one user has seen. Its queries see its earlier commits and queries, on any replica.
 ///
@@ -99,28 +98,13 @@ impl PageSlice<'_> {
 
 /// The result of a read: one [`PageSlice`] for each requested [`Slice`], in the same order.
 #[derive(Clone)]
-pub struct Pages {
-    lsn: Lsn,
-    slice_count: usize,
-    /// `slice_count` packed spans, and then the encoded reply, in one allocation.
-    buffer: Box<[u8]>,
-}
+pub struct Pages(pub(super) PackedReply);
 
 impl Pages {
-    #[inline]
-    pub(super) fn new(lsn: Lsn, reply: &[u8], spans: &[SliceSpan]) -> Self {
-        let mut buffer = Vec::with_capacity(spans.len() * SPAN_BYTES + reply.len());
-        for &SliceSpan { page_lsn, start, end } in spans {
-            let packed = u128::from(page_lsn.0) << 64 | u128::from(start) << 32 | u128::from(end);
-            buffer.extend_from_slice(&packed.to_ne_bytes());
-        }
-        buffer.extend_from_slice(reply);
-        Self { lsn, slice_count: spans.len(), buffer: buffer.into() }
-    }
-
     /// Returns the LSN at which every slice was read.
+    #[inline]
     pub fn lsn(&self) -> Lsn {
-        self.lsn
+        self.0.get_lsn()
     }
 
     /// Returns the slice with `index`.
@@ -130,23 +114,21 @@ impl Pages {
     /// If `index` is not below the number of requested slices.
     #[inline]
     pub fn get_slice(&self, index: usize) -> PageSlice<'_> {
-        let (spans, reply) = self.buffer.split_at(self.slice_count * SPAN_BYTES);
-        let packed = u128::from_ne_bytes(spans.as_chunks().0[index]);
-        let (start, end) = ((packed >> 32) as u32 as usize, packed as u32 as usize);
-        PageSlice { page_lsn: Lsn((packed >> 64) as u64), bytes: &reply[start..end] }
+        let (page_lsn, bytes) = self.0.get_slice(index);
+        PageSlice { page_lsn, bytes }
     }
 
     /// Iterates over the slices.
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = PageSlice<'_>> {
-        (0..self.slice_count).map(|index| self.get_slice(index))
+        (0..self.0.count_slices()).map(|index| self.get_slice(index))
     }
 }
 
 impl std::fmt::Debug for Pages {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let slices = Vec::from_iter(self.iter());
-        formatter.debug_struct("Pages").field("lsn", &self.lsn).field("slices", &slices).finish()
+        formatter.debug_struct("Pages").field("lsn", &self.lsn()).field("slices", &slices).finish()
     }
 }
 
@@ -323,10 +305,10 @@ impl Query<'_> {
                     let is_later_step = matches!(self.position, Position::At(_))
                         && self.node_index == Some(node_index);
                     if let Some(sent_at) = sent_at.filter(|_| is_routed || !is_later_step) {
-                        shared.record_answer(node_index, self.position, pages.lsn, sent_at);
+                        shared.record_answer(node_index, self.position, pages.lsn(), sent_at);
                     }
-                    self.session.advance_token(pages.lsn);
-                    self.position = Position::At(pages.lsn);
+                    self.session.advance_token(pages.lsn());
+                    self.position = Position::At(pages.lsn());
                     self.node_index = Some(node_index);
                     return Ok(pages);
                 }

@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use porthold_net::Stream;
 use porthold_protocol::resp::{
-    Reply, RespBuffer, SliceSpan, TaggedBody, TaggedReply, parse_error, parse_tagged_reply,
+    PackedReply, Reply, RespBuffer, TaggedReply, parse_error, parse_tagged_reply,
 };
 use tokio::io::AsyncWrite;
 use tokio_util::io::poll_read_buf;
@@ -85,11 +85,10 @@ impl Socket {
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
-    /// Reads once, and appends the complete replies to `responses`, with their tags. `spans` is scratch space.
+    /// Reads once, and appends the complete replies to `responses`, with their tags.
     pub fn poll_input(
         &mut self,
         context: &mut Context<'_>,
-        spans: &mut Vec<SliceSpan>,
         responses: &mut Vec<(u64, Response)>,
     ) -> Poll<io::Result<()>> {
         self.input.reserve(READ_BYTES);
@@ -97,9 +96,7 @@ impl Socket {
             return Poll::Ready(Err(io::Error::other("the node closed it")));
         }
         let mut rest = &self.input[..];
-        while let Some((reply, length)) =
-            parse_tagged_reply(rest, spans).map_err(io::Error::other)?
-        {
+        while let Some((reply, length)) = parse_tagged_reply(rest).map_err(io::Error::other)? {
             let bytes;
             (bytes, rest) = rest.split_at(length);
             let (tag, body) = match reply {
@@ -111,10 +108,12 @@ impl Socket {
                 TaggedReply::Closing(text) => return Poll::Ready(Err(io::Error::other(text))),
             };
             let response = match body {
-                TaggedBody::Read(lsn) => Response::Pages(Pages::new(lsn, bytes, spans)),
-                TaggedBody::Other(Reply::Integer(value @ 0..)) => Response::Integer(value as u64),
-                TaggedBody::Other(Reply::Error(text)) => Response::Refused(parse_error(text)),
-                TaggedBody::Other(_) => Response::Encoded(bytes.into()),
+                Reply::Bulk(contents) if let Some(reply) = PackedReply::decode(contents) => {
+                    Response::Pages(Pages(reply))
+                }
+                Reply::Integer(value @ 0..) => Response::Integer(value as u64),
+                Reply::Error(text) => Response::Refused(parse_error(text)),
+                _ => Response::Encoded(bytes.into()),
             };
             responses.push((tag, response));
         }

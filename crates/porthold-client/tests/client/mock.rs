@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use porthold_client::{Client, ClientOptions, NodeAddress, PageId, Slice};
-use porthold_core::Incarnation;
-use porthold_protocol::resp::{RequestParser, RespBuffer};
+use porthold_core::{Incarnation, Lsn};
+use porthold_protocol::resp::{
+    Arguments, PackedPosition, PackedRead, RequestParser, RespBuffer, encode_packed_reply,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -52,12 +54,12 @@ pub struct MockCluster {
 
 pub struct MockRequest {
     pub node_index: usize,
-    /// The command's words, without its tag, `SESSION` and `TIMEOUT`.
+    /// The command's words, without its tag, `SESSION` and `TIMEOUT`. A packed read has those of its text form.
     pub text: String,
     pub session_token: Option<String>,
     tag: String,
     /// `None` closes the connection.
-    output: UnboundedSender<Option<String>>,
+    output: UnboundedSender<Option<Vec<u8>>>,
 }
 
 impl MockRequest {
@@ -71,12 +73,25 @@ impl MockRequest {
 
     /// Answers a read of one slice.
     pub fn send_slice(&self, lsn: u64, text: &str) {
-        self.send_reply(&format!("*2\r\n:{lsn}\r\n*2\r\n:1\r\n${}\r\n{text}", text.len()));
+        self.send_slices(lsn, &[text]);
+    }
+
+    pub fn send_slices(&self, lsn: u64, texts: &[&str]) {
+        self.output.send(Some(self.encode_slices(lsn, texts))).unwrap();
+    }
+
+    fn encode_slices(&self, lsn: u64, texts: &[&str]) -> Vec<u8> {
+        let mut reply = format!("*2\r\n:{}\r\n", self.tag).into_bytes();
+        let slices = texts.iter().map(|text| (Lsn(1), text.len()));
+        encode_packed_reply(Lsn(lsn), slices, texts.concat().as_bytes(), &mut reply);
+        reply
     }
 
     /// Answers a read of one slice of `length` bytes, with one byte in each `interval`.
     pub async fn send_slice_slowly(&self, length: usize, interval: Duration) {
-        self.send_reply(&format!("*2\r\n:1\r\n*2\r\n:1\r\n${length}"));
+        let mut reply = self.encode_slices(1, &[&"a".repeat(length)]);
+        reply.truncate(reply.len() - length - 2);
+        self.output.send(Some(reply)).unwrap();
         for _ in 0..length {
             sleep(interval).await;
             self.send_raw("a");
@@ -156,13 +171,13 @@ async fn serve_connection(
 ) {
     socket.set_nodelay(true).unwrap();
     state.lock().nodes[node_index].connection_count += 1;
-    let (output, mut replies) = unbounded_channel::<Option<String>>();
+    let (output, mut replies) = unbounded_channel::<Option<Vec<u8>>>();
     let (mut input, mut parser) = (Vec::with_capacity(64 << 10), RequestParser::default());
     loop {
         let is_open = tokio::select! {
             result = socket.read_buf(&mut input) => result.is_ok_and(|length| length > 0),
             Some(reply) = replies.recv() => match reply {
-                Some(text) => socket.write_all(text.as_bytes()).await.is_ok(),
+                Some(text) => socket.write_all(&text).await.is_ok(),
                 None => false,
             },
         };
@@ -172,7 +187,7 @@ async fn serve_connection(
         // The link keeps its rate although timers are late on a busy machine.
         let mut transferred_at = tokio::time::Instant::now();
         while let Some((arguments, length)) = parser.parse_request(&input, usize::MAX).unwrap() {
-            let mut words = Vec::from_iter(arguments.map(|it| it.escape_ascii().to_string()));
+            let mut words = list_words(arguments);
             parser.reset();
             input.drain(..length);
             let mut take_option = |name| {
@@ -191,7 +206,7 @@ async fn serve_connection(
             let transfer_time = state.lock().nodes[node_index].transfer_time;
             if let Some(transfer_time) = transfer_time {
                 while let Ok(Some(text)) = replies.try_recv() {
-                    let _ = socket.write_all(text.as_bytes()).await;
+                    let _ = socket.write_all(&text).await;
                 }
                 transferred_at += transfer_time;
                 tokio::time::sleep_until(transferred_at).await;
@@ -211,6 +226,28 @@ async fn serve_connection(
         }
     }
     state.lock().nodes[node_index].connection_count -= 1;
+}
+
+fn list_words(arguments: Arguments<'_>) -> Vec<String> {
+    let mut words = Vec::from_iter(arguments.clone().map(|it| it.escape_ascii().to_string()));
+    if words.get(3).is_none_or(|word| word != "PACKED") {
+        return words;
+    }
+    words.truncate(3);
+    let (read, slices) = PackedRead::decode_argument(arguments.last().unwrap()).unwrap();
+    match read.position {
+        PackedPosition::Latest => words.push("LATEST".into()),
+        PackedPosition::Min(lsn) => words.extend(["MIN".into(), lsn.to_string()]),
+        PackedPosition::At(lsn) => words.extend(["AT".into(), lsn.to_string()]),
+    }
+    if read.token != Lsn(0) {
+        words.extend(["SESSION".into(), read.token.to_string()]);
+    }
+    for slice in slices {
+        let numbers = [slice.page.0, slice.offset.into(), slice.length.into()];
+        words.extend(numbers.map(|number| number.to_string()));
+    }
+    words
 }
 
 async fn answer_wait(state: Arc<Mutex<MockState>>, request: MockRequest, words: Vec<String>) {

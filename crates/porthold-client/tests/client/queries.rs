@@ -146,13 +146,18 @@ async fn rejects_a_reply_that_does_not_answer_the_request() {
     let mut cluster = MockCluster::start(1).await;
     let (client, session) = (cluster.connect_client().await, Session::from_token(Lsn(40)));
     let start_query = || client.start_query(&session);
-    for (mut query, reply) in [
-        (start_query(), "*2\r\n:39\r\n*2\r\n:1\r\n$1\r\na"),
-        (start_query().at_lsn(Lsn(41)), "*2\r\n:42\r\n*2\r\n:1\r\n$1\r\na"),
-        (start_query(), "*2\r\n:42\r\n*2\r\n:1\r\n$2\r\nab"),
-        (start_query(), "*1\r\n:42"),
-        (start_query(), ":42"),
+    for (mut query, lsn, texts) in [
+        (start_query(), 39, &["a"][..]),
+        (start_query().at_lsn(Lsn(41)), 42, &["a"]),
+        (start_query(), 42, &["ab"]),
+        (start_query(), 42, &[]),
     ] {
+        let answer = async { cluster.receive_request().await.send_slices(lsn, texts) };
+        let (result, ()) = join!(query.read(SLICES), answer);
+        assert!(matches!(result, Err(Error::Corrupt(_))), "{lsn} {texts:?}: {result:?}");
+    }
+    for reply in [":42", "$1\r\na", "*2\r\n:42\r\n*2\r\n:1\r\n$1\r\na"] {
+        let mut query = start_query();
         let (result, ()) =
             join!(query.read(SLICES), async { cluster.receive_request().await.send_reply(reply) });
         assert!(matches!(result, Err(Error::Corrupt(_))), "{reply:?}: {result:?}");

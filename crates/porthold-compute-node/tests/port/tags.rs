@@ -1,8 +1,10 @@
 //! Tagged requests, whose replies come in any order.
 
 use porthold_compute_node::Limits;
+use porthold_core::{Lsn, PageId};
+use porthold_protocol::resp::{PackedPosition, PackedRead, PackedReply, PackedSlice};
 
-use crate::fixture::{Client, Server, ServerOptions, Value};
+use crate::fixture::{Client, PAGE_COUNT, Server, ServerOptions, Value};
 
 async fn receive_tagged(client: &mut Client) -> (u64, Value) {
     let Value::Array(pair) = client.receive().await else { panic!("expected a tagged reply") };
@@ -109,4 +111,52 @@ async fn malformed_tag_closes_the_connection_after_the_running_commands() {
         client.receive().await.expect_error("ERR Protocol error: tag=");
         client.expect_end().await;
     }
+}
+
+async fn send_packed(client: &mut Client, read: PackedRead, slices: &[(u64, u32, u32)]) -> Value {
+    let mut request = b"*5\r\n$3\r\nTAG\r\n$1\r\n1\r\n".to_vec();
+    let slices = slices.iter().map(|&(page, offset, length)| PackedSlice {
+        page: PageId(page),
+        offset,
+        length,
+    });
+    read.encode_command(slices, &mut request);
+    client.send_bytes(&request).await;
+    expect_tag(client, 1).await
+}
+
+#[tokio::test]
+async fn a_packed_read_has_the_answers_and_limits_of_its_text_form() {
+    let server = Server::start_primary().await;
+    let mut client = server.connect().await;
+    let old_lsn = Lsn(client.call("TXN.COMMIT a TIMEOUT 60000 WRITE 1 0 abc").await.into_integer());
+    let new_lsn = Lsn(client.call("TXN.COMMIT b TIMEOUT 60000 WRITE 1 1 xyz").await.into_integer());
+    let read = PackedRead { position: PackedPosition::Latest, timeout_ms: 60_000, token: Lsn(0) };
+    for (position, expected_lsn, expected_bytes) in [
+        (PackedPosition::Latest, new_lsn, b"xy"),
+        (PackedPosition::Min(new_lsn), new_lsn, b"xy"),
+        (PackedPosition::At(old_lsn), old_lsn, b"bc"),
+    ] {
+        let slices = [(1, 0, 1), (2, 0, 0), (1, 1, 2)];
+        let value = send_packed(&mut client, PackedRead { position, ..read }, &slices).await;
+        let Value::Bulk(bytes) = value else { panic!("{value:?}") };
+        let reply = PackedReply::decode(&bytes).unwrap();
+        assert_eq!((reply.get_lsn(), reply.count_slices()), (expected_lsn, 3));
+        assert_eq!(
+            [0, 1, 2].map(|index| reply.get_slice(index)),
+            [(expected_lsn, &b"a"[..]), (Lsn(0), b""), (expected_lsn, expected_bytes)]
+        );
+    }
+    for (read, slices, expected_error) in [
+        (read, &[][..], "ERR packed_bytes=24"),
+        (read, &[(PAGE_COUNT, 0, 1)], "ERR page=100000"),
+        (read, &[(1, 8190, 3)], "ERR page=1 offset=8190 length=3"),
+        (read, &[(1, u32::MAX, u32::MAX)], "ERR page=1 offset=4294967295"),
+        (read, &[(1, 0, 0); 4097], "ERR slice_count=4097"),
+        (PackedRead { timeout_ms: u32::MAX, ..read }, &[(1, 0, 1)], "ERR timeout_ms=4294967295"),
+        (PackedRead { token: Lsn(1 << 40), ..read }, &[(1, 0, 1)], "TOOOLD"),
+    ] {
+        send_packed(&mut client, read, slices).await.expect_error(expected_error);
+    }
+    client.call("PAGE.READ PACKED").await.expect_error("ERR wrong number of arguments");
 }

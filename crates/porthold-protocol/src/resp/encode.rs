@@ -58,10 +58,11 @@ pub trait RespBuffer {
 impl RespBuffer for Vec<u8> {
     #[inline]
     fn put_header(&mut self, marker: u8, number: u64) {
-        if number < 10 {
-            self.extend_from_slice(&[marker, b'0' + number as u8, b'\r', b'\n']);
-        } else {
-            self.put_line(marker, itoa::Buffer::new().format(number));
+        let get_digit = |divisor: u64| b'0' + (number / divisor % 10) as u8;
+        match number {
+            0..10 => self.extend_from_slice(&[marker, get_digit(1), b'\r', b'\n']),
+            10..100 => self.extend_from_slice(&[marker, get_digit(10), get_digit(1), b'\r', b'\n']),
+            _ => self.put_line(marker, itoa::Buffer::new().format(number)),
         }
     }
 

@@ -1,50 +1,25 @@
-//! Parses the replies to tagged requests. The reply to a read takes a single pass.
-
-use porthold_core::Lsn;
+//! Parses the replies to tagged requests.
 
 use super::reply::{ParseError, Reply, run_parser, split_reply};
 use crate::CallResult;
-
-/// The position of one slice in the reply to a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SliceSpan {
-    /// The LSN of the last commit that changed the page.
-    pub page_lsn: Lsn,
-    /// The offset of the slice's bytes from the start of the tagged reply.
-    pub start: u32,
-    /// The offset past its last byte.
-    pub end: u32,
-}
-
-/// What follows the tag of a reply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TaggedBody<'a> {
-    /// An array that starts with an integer: the reply to a read at this LSN.
-    Read(Lsn),
-    /// Any other reply.
-    Other(Reply<'a>),
-}
 
 /// One message on a connection that carries only tagged requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TaggedReply<'a> {
     /// The reply to the request with this tag.
-    Tagged(u64, TaggedBody<'a>),
+    Tagged(u64, Reply<'a>),
     /// An error without a tag, after which the connection closes.
     Closing(&'a str),
 }
 
 /// Parses the reply at the start of `bytes`, and returns it with its length, or `None` if it is
-/// incomplete. For [`TaggedBody::Read`], the contents of `spans` are replaced by its slices.
+/// incomplete.
 ///
 /// # Errors
 ///
 /// [`CallError::Failed`](crate::CallError::Failed) if the bytes are neither a tagged reply nor an error.
 #[inline]
-pub fn parse_tagged_reply<'a>(
-    bytes: &'a [u8],
-    spans: &mut Vec<SliceSpan>,
-) -> CallResult<Option<(TaggedReply<'a>, usize)>> {
+pub fn parse_tagged_reply(bytes: &[u8]) -> CallResult<Option<(TaggedReply<'_>, usize)>> {
     run_parser(bytes, |rest| {
         if rest.first() == Some(&b'-')
             && let Reply::Error(text) = split_reply(rest, 0)?
@@ -52,24 +27,14 @@ pub fn parse_tagged_reply<'a>(
             return Ok(TaggedReply::Closing(text));
         }
         let tag = split_number(rest, b"*2\r\n:")?;
-        let body = *rest;
-        let element_count = if rest.first() == Some(&b'*') { split_number(rest, b"*")? } else { 0 };
-        if element_count == 0 || rest.first() != Some(&b':') {
-            *rest = body;
-            return Ok(TaggedReply::Tagged(tag, TaggedBody::Other(split_reply(rest, 1)?)));
+        // The reply to a packed read takes the short path.
+        if !matches!(rest, [b'$', b'0'..=b'9', ..]) {
+            return Ok(TaggedReply::Tagged(tag, split_reply(rest, 1)?));
         }
-        let lsn = Lsn(split_number(rest, b":")?);
-        spans.clear();
-        for _ in 1..element_count {
-            let page_lsn = Lsn(split_number(rest, b"*2\r\n:")?);
-            let length = split_number(rest, b"$")?;
-            let start = (bytes.len() - rest.len()) as u64;
-            let end = u32::try_from(start + length).map_err(|_| ParseError::Malformed)?;
-            rest.split_off(..length as usize).ok_or(ParseError::Incomplete)?;
-            split_prefix(rest, b"\r\n")?;
-            spans.push(SliceSpan { page_lsn, start: start as u32, end });
-        }
-        Ok(TaggedReply::Tagged(tag, TaggedBody::Read(lsn)))
+        let length = split_number(rest, b"$")?;
+        let bytes = rest.split_off(..length as usize).ok_or(ParseError::Incomplete)?;
+        split_prefix(rest, b"\r\n")?;
+        Ok(TaggedReply::Tagged(tag, Reply::Bulk(bytes)))
     })
 }
 
@@ -84,7 +49,7 @@ fn split_prefix<const N: usize>(rest: &mut &[u8], prefix: &[u8; N]) -> Result<()
 }
 
 /// Takes `prefix`, a decimal number below 2^63 and the line's end.
-#[inline]
+#[inline(always)]
 fn split_number<const N: usize>(rest: &mut &[u8], prefix: &[u8; N]) -> Result<u64, ParseError> {
     const MAX_DIGITS: usize = 19;
     split_prefix(rest, prefix)?;
@@ -103,25 +68,19 @@ mod tests {
 
     #[test]
     fn parses_a_read_only_once_it_is_whole() {
-        let bytes =
-            b"*2\r\n:7\r\n*3\r\n:90\r\n*2\r\n:80\r\n$4\r\na\r\nb\r\n*2\r\n:0\r\n$0\r\n\r\n*2";
-        let mut spans = Vec::new();
-        let (reply, length) = parse_tagged_reply(bytes, &mut spans).unwrap().unwrap();
-        assert_eq!(reply, TaggedReply::Tagged(7, TaggedBody::Read(Lsn(90))));
+        let bytes = b"*2\r\n:7\r\n$4\r\na\r\nb\r\n*2";
+        let (reply, length) = parse_tagged_reply(bytes).unwrap().unwrap();
+        assert_eq!(reply, TaggedReply::Tagged(7, Reply::Bulk(b"a\r\nb")));
         assert_eq!(length, bytes.len() - 2);
-        let slices = spans
-            .iter()
-            .map(|span| (span.page_lsn, &bytes[span.start as usize..span.end as usize]));
-        assert_eq!(Vec::from_iter(slices), [(Lsn(80), &b"a\r\nb"[..]), (Lsn(0), b"")]);
-        assert!((0..length).all(|end| parse_tagged_reply(&bytes[..end], &mut spans) == Ok(None)));
+        assert!((0..length).all(|end| parse_tagged_reply(&bytes[..end]) == Ok(None)));
     }
 
     #[test]
     fn tells_other_replies_from_closing_errors_and_malformed_bytes() {
         let parse = |text: &'static str| {
-            parse_tagged_reply(text.as_bytes(), &mut Vec::new()).map(|parsed| parsed.unwrap().0)
+            parse_tagged_reply(text.as_bytes()).map(|parsed| parsed.unwrap().0)
         };
-        let refusal = TaggedBody::Other(Reply::Error("ERR x"));
+        let refusal = Reply::Error("ERR x");
         assert_eq!(parse("*2\r\n:1\r\n-ERR x\r\n"), Ok(TaggedReply::Tagged(1, refusal)));
         assert_eq!(parse("-ERR x\r\n"), Ok(TaggedReply::Closing("ERR x")));
         for text in [
@@ -129,9 +88,8 @@ mod tests {
             "*2\r\n:-1\r\n+OK\r\n",
             "*2\r\n:\r\n+OK\r\n",
             "*2\r\n:9223372036854775808\r\n+OK\r\n",
-            "*2\r\n:1\r\n*2\r\n:9\r\n:9\r\n",
-            "*2\r\n:1\r\n*2\r\n:9\r\n*2\r\n:9\r\n$1\r\nab\r\n",
-            "*2\r\n:1\r\n*2\r\n:9\r\n*2\r\n:9\r\n$4294967296\r\n",
+            "*2\r\n:1\r\n$1\r\nab\r\n",
+            "*2\r\n:1\r\n$9223372036854775808\r\n",
         ] {
             assert!(parse(text).is_err(), "{text:?}");
         }
