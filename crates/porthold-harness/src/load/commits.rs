@@ -328,9 +328,7 @@ impl Worker {
         }
         record.timing = Timing { latency_us: now_us - *due_us, failure, ..record.timing };
         let progress = &self.state.progress;
-        failure
-            .map_or(&progress.acknowledged_commits, |_| &progress.failed_commits)
-            .fetch_add(1, Relaxed);
+        failure.map_or(&progress.acknowledged_commits, |_| &progress.failed_commits).increment();
         let session_index = *session_index;
         let backlog = &mut self.sessions[session_index].backlog;
         let position = backlog.iter().position(|&entry| entry == OperationKey::Commit(key));

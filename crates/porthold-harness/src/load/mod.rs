@@ -5,6 +5,7 @@
 
 mod commits;
 mod connections;
+mod counter;
 mod file_table;
 mod library;
 mod plan;
@@ -34,6 +35,7 @@ pub use plan::{LoadPlan, Share};
 pub use takeover::Takeover;
 pub use watermark::WatermarkGuard;
 
+use self::counter::ShardedCounter;
 use crate::clock::Clock;
 use crate::history::{CommitRecord, Failure, HistoryWriter, QueryRecord};
 use crate::protocol::classify_error;
@@ -52,7 +54,7 @@ pub fn list_computes(config: &ClusterConfig) -> Vec<NodeConfig> {
 #[derive(Debug)]
 pub struct LoadState {
     pub clock: Arc<Clock>,
-    pub progress: CachePadded<Progress>,
+    pub progress: Progress,
     pub error_examples: ErrorExamples,
     computes: Vec<NodeConfig>,
     credentials: Credentials,
@@ -80,11 +82,11 @@ pub struct LoadState {
 /// Counters for the progress line and for waiting on the threads.
 #[derive(Debug, Default)]
 pub struct Progress {
-    started_requests: AtomicU64,
-    answered_queries: AtomicU64,
-    failed_queries: AtomicU64,
-    acknowledged_commits: AtomicU64,
-    failed_commits: AtomicU64,
+    started_requests: ShardedCounter,
+    answered_queries: ShardedCounter,
+    failed_queries: ShardedCounter,
+    acknowledged_commits: ShardedCounter,
+    failed_commits: ShardedCounter,
     /// Threads that have opened all their connections.
     connected_threads: AtomicU64,
 }
@@ -98,7 +100,7 @@ impl Progress {
             &self.acknowledged_commits,
             &self.failed_commits,
         ]
-        .map(|counter| counter.load(Relaxed))
+        .map(ShardedCounter::sum_shards)
     }
 }
 
@@ -135,7 +137,7 @@ impl LoadState {
         loop {
             tokio::time::sleep(Duration::from_millis(20)).await;
             let ended_count: u64 = self.progress.get_counts().iter().sum();
-            if ended_count >= self.progress.started_requests.load(Relaxed)
+            if ended_count >= self.progress.started_requests.sum_shards()
                 || tokio::time::Instant::now() >= deadline
             {
                 return;
@@ -185,7 +187,7 @@ impl Load {
         let computes = list_computes(context.config);
         let state = Arc::new(LoadState {
             clock: context.clock,
-            progress: CachePadded::default(),
+            progress: Progress::default(),
             error_examples: ErrorExamples::default(),
             compute_lsns: computes.iter().map(|_| AtomicU64::new(0)).collect(),
             client_nodes: Mutex::default(),

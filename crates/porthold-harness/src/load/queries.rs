@@ -270,7 +270,11 @@ impl Worker {
                 record.lsn = Some(lsn);
                 let token = &mut self.sessions[query.session_index].token;
                 *token = lsn.max(*token);
-                self.state.compute_lsns[compute_index].fetch_max(lsn, Relaxed);
+                // Most answers repeat an LSN, and a load keeps the cache line shared.
+                let compute_lsn = &self.state.compute_lsns[compute_index];
+                if lsn > compute_lsn.load(Relaxed) {
+                    compute_lsn.fetch_max(lsn, Relaxed);
+                }
                 None
             }
             (Ok(lsn), Some(requested_lsn)) => {
@@ -312,8 +316,6 @@ impl Worker {
         record.timing = Timing { latency_us, finished_us: now_us, failure, ..record.timing };
         self.query_recorder.append_record(&record);
         let progress = &self.state.progress;
-        failure
-            .map_or(&progress.answered_queries, |_| &progress.failed_queries)
-            .fetch_add(1, Relaxed);
+        failure.map_or(&progress.answered_queries, |_| &progress.failed_queries).increment();
     }
 }

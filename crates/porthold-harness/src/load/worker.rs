@@ -259,7 +259,7 @@ impl Worker {
 
     fn start_next_request(&mut self, due_us: u64, now_us: u64) {
         let request = self.source.next().expect("the request was peeked");
-        self.state.progress.started_requests.fetch_add(1, Relaxed);
+        self.state.progress.started_requests.increment();
         let session_count = self.sessions.len().max(request.session_index as usize + 1);
         self.sessions.resize_with(session_count, Session::default);
         let timing = Timing {
