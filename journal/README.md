@@ -34,6 +34,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [waiting-memory](design/waiting-memory.md): Waiting reads have a bounded amount of memory.
 - [large-discards](design/large-discards.md): Discarding a large range of pages.
 - [warm-restart](design/warm-restart.md): Frames survive a restart in shared memory.
+- [frame-checksum](design/frame-checksum.md): A CRC-64 checks a saved frame, and follows its changes.
 - [prewarm](design/prewarm.md): A cold cache loads a list of page numbers through the ordinary miss path.
 - [cold-start-memory](design/cold-start-memory.md): Where a cold start's time goes, and when memory is committed.
 - [metrics-cost](design/metrics-cost.md): What metrics cost a hit.
