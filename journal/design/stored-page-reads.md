@@ -83,6 +83,9 @@ At a third of the size and 20,000 commits/s, the primary then made 2,800 fetches
 It needs so few because a payer recurs within seconds, and the primary's tail of the log still has its balance. With `log_memory=16MiB`
 it makes about 38,000 fetches a second, as at full size, and the page node reads its disk 12,000 times a second beside 10,000 queries/s.
 
+At c27bfe70, three full-size runs on an idle machine met every condition of a valid run at 10,000 and at 20,000 queries/s, with a commit p99 of at most 9.4 ms and a snapshot age of 1.8 ms.
+A fetch cost 55.5, 54.8 and 47.7 us. Rewrites failed no request, but in two runs the commit p99 beside them was 92 and 105 ms. The log and the page nodes shared one disk.
+
 ## Results under faults
 
 All on a shared machine with a load average of 35 to 90.
