@@ -31,11 +31,12 @@ pub(crate) async fn bind_unix_socket(path: &Path) -> io::Result<UnixListener> {
     Ok(listener)
 }
 
+/// The event loops run for as long as this holds `_senders`.
 pub(crate) async fn accept_clients(
     mut listener: Listener<TcpListener>,
     mut unix_listener: Option<Listener<UnixListener>>,
     port: Arc<PortState>,
-    senders: Vec<mpsc::Sender<NewConnection>>,
+    _senders: Vec<mpsc::Sender<NewConnection>>,
 ) {
     // The listener bounds the handshakes.
     let mut handshakes = FuturesUnordered::new();
@@ -57,14 +58,21 @@ pub(crate) async fn accept_clients(
         else {
             continue;
         };
-        let id = socket.permit.get_id();
-        let (state, sender) = (port.loops.iter().zip(&senders))
-            .skip(port.find_first_accepting_loop())
-            .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
-            .expect("a port has a loop");
+        let session = SessionState::new(socket.permit.get_id(), &port);
+        assign_connection(&port, (socket, session)).await;
+    }
+}
+
+/// Hands `connection` to the event loop that has the fewest, or closes it if the port is stopping.
+pub(crate) async fn assign_connection(port: &PortState, connection: NewConnection) {
+    let (state, sender) = (port.loops.iter().zip(&port.arrivals))
+        .skip(port.find_first_accepting_loop())
+        .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
+        .expect("a port has a loop");
+    if let Some(sender) = sender.upgrade() {
         state.connection_count.fetch_add(1, Ordering::Relaxed);
         // It fails only after that loop has panicked.
-        let _ = sender.send((socket, SessionState::new(id, &port))).await;
+        let _ = sender.send(connection).await;
     }
 }
 

@@ -28,6 +28,10 @@ impl Handshake {
         Self { id, protocol: Protocol::Resp2, access: port.credentials.authenticate(None) }
     }
 
+    pub(crate) fn grant_access(&mut self, access: Access) {
+        self.access = Some(access);
+    }
+
     pub(crate) fn is_authenticated(&self) -> bool {
         self.access.is_some()
     }

@@ -5,6 +5,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `port`, `acceptor` | Accepts a connection and assigns it to an event loop |
+//! | `local_readers` | The same for a process that attaches to the cache, after its handshake |
 //! | `event_loop` | Gives each ready connection a turn |
 //! | `balance` | Moves connections from a busy event loop to another |
 //! | `connection`, `socket` | Buffering, backpressure and TLS |
@@ -28,6 +29,7 @@ mod fuzz;
 mod handshake;
 mod health;
 mod limits;
+mod local_readers;
 mod metrics;
 mod node;
 #[cfg(test)]

@@ -21,6 +21,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::acceptor::bind_unix_socket;
 use crate::control::ControlCommand;
 use crate::health::{HealthMonitor, announce_health};
+use crate::local_readers::ReaderSocket;
 use crate::peers::membership::Membership;
 use crate::port::NodeOptions;
 use crate::prewarm::Prewarmer;
@@ -89,6 +90,7 @@ pub async fn start_node_with(
             |error| Error::Invalid(format!("cannot listen on {}: {error}", path.display()));
         unix_listener = Some(bind_unix_socket(&path).await.map_err(describe)?);
     }
+    let reader_socket = ReaderSocket::bind(cluster, &node.name).await?;
     let log = LogClient::new(cluster.clone(), transport.clone(), &node.name)?;
     let log = Arc::new(log.with_observation_file(&context.data_directory));
     let pages = Arc::new(log.connect_pages()?);
@@ -108,6 +110,7 @@ pub async fn start_node_with(
         health: health.clone(),
         membership: Some(membership.clone()),
         unix_listener,
+        readers: reader_socket.map(|socket| (socket, log.clone() as _)),
     };
     let port = ClientPort::start_for_node(
         context.listener,

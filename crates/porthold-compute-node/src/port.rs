@@ -8,8 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_config::{NodeConfig, Role};
-use porthold_core::DatabaseIdentity;
-use porthold_core::Deadline;
+use porthold_core::{DatabaseIdentity, Deadline, LogService};
 use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::mpsc;
@@ -19,6 +18,7 @@ use crate::acceptor::accept_clients;
 use crate::event_loop::{NewConnection, Selector, run_event_loop};
 use crate::health::{Health, HealthMonitor, watch_isolation};
 use crate::limits::{BufferBudget, Limits};
+use crate::local_readers::{ReaderSocket, accept_readers};
 use crate::metrics::Counters;
 use crate::peers::membership::Membership;
 
@@ -100,13 +100,15 @@ pub(crate) struct NodeOptions {
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) membership: Option<Arc<Membership>>,
     pub(crate) unix_listener: Option<UnixListener>,
+    /// Where processes attach to the cache, and the log that proves their history.
+    pub(crate) readers: Option<(ReaderSocket, Arc<dyn LogService>)>,
 }
 
 /// A running client port. Dropping it closes every connection at once.
 pub struct ClientPort {
     state: Arc<PortState>,
-    acceptor: AbortHandle,
-    isolation_watch: AbortHandle,
+    /// The acceptors and the isolation watch, which run until they are aborted.
+    endless_tasks: Vec<AbortHandle>,
     tasks: Mutex<JoinSet<()>>,
     _workers: Workers,
 }
@@ -131,7 +133,7 @@ impl ClientPort {
         compute: Compute,
         transport: &Transport,
         limits: Limits,
-        NodeOptions { identity, health, membership, unix_listener }: NodeOptions,
+        NodeOptions { identity, health, membership, unix_listener, readers }: NodeOptions,
     ) -> io::Result<Self> {
         let writer = compute.config().identity.clone();
         let address = writer.address.unwrap_or(listener.local_addr()?.to_string());
@@ -177,12 +179,22 @@ impl ClientPort {
                 run_event_loop(&state, &state.loops[index], selector, arrivals).await;
             }));
         }
-        let isolation_watch = tasks.spawn(watch_isolation(state.clone()));
-        let acceptor = tasks.spawn(accept_clients(listener, unix_listener, state.clone(), senders));
+        let mut endless_tasks = vec![
+            tasks.spawn(watch_isolation(state.clone())),
+            tasks.spawn(accept_clients(listener, unix_listener, state.clone(), senders)),
+        ];
+        if let Some((socket, log)) = readers {
+            let connections = state.connections.clone();
+            endless_tasks.push(tasks.spawn(accept_readers(
+                socket,
+                log,
+                connections,
+                state.clone(),
+            )));
+        }
         Ok(Self {
             state,
-            acceptor,
-            isolation_watch,
+            endless_tasks,
             tasks: Mutex::new(tasks),
             _workers: transport.workers().clone(),
         })
@@ -196,8 +208,7 @@ impl ClientPort {
     /// Stops accepting connections and requests, and answers the running commands until `deadline`.
     pub async fn shut_down(&self, deadline: Deadline) {
         // This drops the senders, which is what stops the event loops.
-        self.acceptor.abort();
-        self.isolation_watch.abort();
+        self.endless_tasks.iter().for_each(AbortHandle::abort);
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         let _ =
             tokio::time::timeout_at(deadline, async { while tasks.join_next().await.is_some() {} })

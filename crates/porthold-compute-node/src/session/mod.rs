@@ -24,7 +24,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
 use porthold_compute::{CommitOrder, Position};
 use porthold_core::{Deadline, Error, Lsn, Result};
-use porthold_net::{ConnectionPermit, PeerKind};
+use porthold_net::{Access, ConnectionPermit, PeerKind};
 use porthold_protocol::resp::{Arguments, RespBuffer};
 
 use self::commands::execute_read;
@@ -107,6 +107,11 @@ impl SessionState {
             session_lsn: Lsn(0),
             commit_order: CommitOrder::default(),
         }
+    }
+
+    /// Records that the peer has authenticated before its first command.
+    pub(crate) fn grant_access(&mut self, access: Access) {
+        self.handshake.grant_access(access);
     }
 }
 

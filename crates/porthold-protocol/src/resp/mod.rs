@@ -1,5 +1,6 @@
 //! RESP, the protocol of a compute's client port: one encoder, and parsers of requests and replies.
 
+pub mod attach;
 mod encode;
 mod error;
 mod packed;

@@ -1,5 +1,6 @@
 //! End-to-end tests of the `porthold` command, on real processes.
 
+mod attached_readers;
 mod backup;
 mod bench;
 mod bench_shares;

@@ -1,0 +1,77 @@
+//! Attaches processes on this machine to the cache.
+//!
+//! After the handshake of [`porthold_protocol::resp::attach`], a reader's socket is an ordinary
+//! connection of the client port, with the access of the token that it proved. So its requests share
+//! the port's parser, admission and limits, and the node keeps no other state for it.
+//! See `journal/design/attached-readers.md`.
+
+mod handshake;
+
+use std::io;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use porthold_config::ClusterConfig;
+use porthold_core::{Error, LogService, Result};
+use porthold_net::{ConnectionTable, Listener};
+use porthold_protocol::resp::attach::AttachAddress;
+use tokio::net::UnixListener;
+
+use self::handshake::attach_reader;
+use crate::acceptor::{assign_connection, bind_unix_socket};
+use crate::port::PortState;
+
+/// The socket at which readers attach.
+pub(crate) struct ReaderSocket {
+    listener: UnixListener,
+    address: AttachAddress,
+}
+
+impl ReaderSocket {
+    /// Binds the address of the compute `node_name`. Returns `None` if another process holds its
+    /// abstract address: any user can, and that must not keep the node from starting.
+    pub(crate) async fn bind(cluster: &ClusterConfig, node_name: &str) -> Result<Option<Self>> {
+        let address = AttachAddress::new(cluster, node_name);
+        let result = match address.get_path() {
+            Some(path) => bind_unix_socket(&path).await,
+            None => bind_abstract_socket(&address),
+        };
+        match result {
+            Ok(listener) => Ok(Some(Self { listener, address })),
+            Err(error) if address.get_path().is_none() => {
+                tracing::warn!(%address, %error, "no process can attach; set unix_socket_directory");
+                Ok(None)
+            }
+            Err(error) => Err(Error::Invalid(format!("cannot listen on {address}: {error}"))),
+        }
+    }
+}
+
+fn bind_abstract_socket(address: &AttachAddress) -> io::Result<UnixListener> {
+    let listener = std::os::unix::net::UnixListener::bind_addr(&address.to_socket_address()?)?;
+    listener.set_nonblocking(true)?;
+    UnixListener::from_std(listener)
+}
+
+/// Runs the handshakes of `socket`, which `connections` bounds, and hands each reader to an event loop.
+pub(crate) async fn accept_readers(
+    socket: ReaderSocket,
+    log: Arc<dyn LogService>,
+    connections: ConnectionTable,
+    port: Arc<PortState>,
+) {
+    let mut listener = Listener::new(socket.listener, connections, None);
+    let mut handshakes = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            (stream, permit) = listener.accept_connection() => {
+                handshakes.push(attach_reader(stream, permit, &socket.address, &*log, &port));
+            }
+            Some(result) = handshakes.next() => match result {
+                Ok(connection) => assign_connection(&port, connection).await,
+                Err(error) => tracing::debug!(%error, "a reader's handshake failed"),
+            },
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Attaches a process to the cache of a compute node on its machine. Start with [`Reader`].
+//!
+//! ```no_run
+#![doc = include_str!("../examples/attached_payment.rs")]
+//! ```
+//!
+//! A hit is a copy from shared memory, with no system call. Everything else is a tagged command of the
+//! client port, on a Unix socket. See `docs/embedding.md`.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `reader`, `reads`, `commands` | The API |
+//! | `view` | Hits, and the position that proves the reader's history |
+//! | `channel` | The requests in flight: their deadlines, retries and completions |
+//! | `request` | Encodes each kind of request, and interprets its replies |
+//! | `link`, `target` | The socket and its handshake, and the node that it leads to |
+//! | `descriptor`, `fork` | The pollable descriptor, and the detection of a forked child |
+
+mod channel;
+mod commands;
+mod descriptor;
+mod fork;
+mod link;
+mod reader;
+mod reads;
+mod request;
+mod target;
+mod types;
+mod view;
+
+pub use porthold_client::{Commit, Session, Slice};
+pub use porthold_core::{Error, Lsn, PAGE_SIZE, PageId, Result};
+pub use reader::Reader;
+pub use types::{AttachOptions, Position, ReaderStatistics, RequestId, Snapshot, Value};

@@ -1,0 +1,182 @@
+//! One non-blocking connection to the node: its handshake and its buffers.
+
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::linux::net::SocketAddrExt;
+
+use porthold_core::{Error, LogPosition, Result};
+use porthold_protocol::resp::attach::{AttachReply, Challenge, MAX_DESCRIPTOR_COUNT, Transcript};
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags,
+    Shutdown, SocketAddrUnix, SocketFlags, SocketType, connect, recv, recvmsg, send, shutdown,
+    socket_with,
+};
+
+use crate::target::Target;
+
+/// The least room of a receive. Only the part that replies have filled is resident.
+const RECEIVE_BYTES: usize = 64 << 10;
+/// An empty buffer that a large request or reply has grown past this is freed.
+const MAX_IDLE_BUFFER_BYTES: usize = 512 << 10;
+
+enum Phase {
+    AwaitingChallenge,
+    AwaitingReply(Box<Transcript>),
+    Open,
+}
+
+pub(crate) struct Link {
+    pub socket: OwnedFd,
+    phase: Phase,
+    /// Received bytes, from the start of a reply.
+    pub input: Vec<u8>,
+    /// Encoded requests, of which the first `sent_bytes` have been sent.
+    pub output: Vec<u8>,
+    sent_bytes: usize,
+    is_blocked: bool,
+}
+
+impl Link {
+    pub fn connect(target: &Target) -> Result<Self> {
+        let open_socket = || -> io::Result<OwnedFd> {
+            let address = target.address.to_socket_address()?;
+            let address = match address.as_pathname() {
+                Some(path) => SocketAddrUnix::new(path),
+                None => {
+                    SocketAddrUnix::new_abstract_name(address.as_abstract_name().unwrap_or(&[]))
+                }
+            }?;
+            let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+            let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+            // A Unix socket connects at once, or fails if the listener's backlog is full.
+            connect(&socket, &address)?;
+            Ok(socket)
+        };
+        let socket = open_socket().map_err(|error| {
+            let Target { node_name, address, .. } = target;
+            Error::Unavailable(format!("cannot reach {node_name} at address={address}: {error}"))
+        })?;
+        let phase = Phase::AwaitingChallenge;
+        Ok(Self {
+            socket,
+            phase,
+            input: Vec::new(),
+            output: Vec::new(),
+            sent_bytes: 0,
+            is_blocked: false,
+        })
+    }
+
+    /// Returns whether the handshake has succeeded.
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+    }
+
+    /// Returns whether the socket was full at the last send.
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    /// Ends the connection, even if a forked child holds the socket open. A child must not call it.
+    pub fn shut_down(&self) {
+        let _ = shutdown(&self.socket, Shutdown::Both);
+    }
+
+    /// Handles the node's next handshake message, if it has arrived. After the last one, returns the
+    /// descriptors of its cache. `position` is the newest that the reader may have seen.
+    pub fn continue_handshake(
+        &mut self,
+        target: &Target,
+        position: LogPosition,
+    ) -> Result<Option<Vec<OwnedFd>>> {
+        if let Phase::AwaitingReply(transcript) = &self.phase {
+            let Some((reply, descriptors)) = self.receive_message()? else { return Ok(None) };
+            transcript.verify_reply(&target.token, &AttachReply(reply))?;
+            self.phase = Phase::Open;
+            return Ok(Some(descriptors));
+        }
+        let Some((challenge, _)) = self.receive_message()? else { return Ok(None) };
+        let challenge = Challenge(challenge);
+        target.check_identity(challenge.parse_identity()?, &target.node_name)?;
+        let transcript =
+            Transcript::answer_challenge(&target.address, &challenge, &target.token, position);
+        self.output.extend_from_slice(&transcript.request().0);
+        self.phase = Phase::AwaitingReply(transcript.into());
+        self.send_output()?;
+        Ok(None)
+    }
+
+    /// Receives a handshake message, which the node sends with one system call.
+    fn receive_message<const N: usize>(&self) -> Result<Option<([u8; N], Vec<OwnedFd>)>> {
+        let mut message = [0; N];
+        let mut space =
+            [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let buffers = &mut [IoSliceMut::new(&mut message)];
+        let received = match recvmsg(&self.socket, buffers, &mut control, RecvFlags::CMSG_CLOEXEC) {
+            Err(Errno::AGAIN) => return Ok(None),
+            result => result.map_err(describe_loss)?,
+        };
+        if received.bytes < N {
+            return Err(describe_loss("it closed during the handshake"));
+        }
+        if received.flags.contains(ReturnFlags::CTRUNC) {
+            return Err(describe_loss("this process has too many open files"));
+        }
+        let mut descriptors = Vec::new();
+        for control_message in control.drain() {
+            if let RecvAncillaryMessage::ScmRights(rights) = control_message {
+                descriptors.extend(rights);
+            }
+        }
+        Ok(Some((message, descriptors)))
+    }
+
+    /// Appends what has arrived to `input`, with one system call. Returns whether there was anything.
+    pub fn receive_input(&mut self) -> Result<bool> {
+        self.input.reserve(RECEIVE_BYTES);
+        match recv(&self.socket, spare_capacity(&mut self.input), RecvFlags::empty()) {
+            Err(Errno::AGAIN) => Ok(false),
+            Err(error) => Err(describe_loss(error)),
+            Ok((0, _)) => Err(describe_loss("the node closed it")),
+            Ok(_) => Ok(true),
+        }
+    }
+
+    /// Removes the first `length` bytes of `input`.
+    pub fn consume_input(&mut self, length: usize) {
+        self.input.drain(..length);
+        free_large_buffer(&mut self.input);
+    }
+
+    /// Sends as much of `output` as the socket takes.
+    pub fn send_output(&mut self) -> Result<()> {
+        while self.sent_bytes < self.output.len() {
+            match send(&self.socket, &self.output[self.sent_bytes..], SendFlags::NOSIGNAL) {
+                Err(Errno::AGAIN) => break,
+                result => self.sent_bytes += result.map_err(describe_loss)?,
+            }
+        }
+        self.is_blocked = self.sent_bytes < self.output.len();
+        // Moving no more than was sent keeps the total cost linear.
+        if 2 * self.sent_bytes >= self.output.len() {
+            self.output.drain(..self.sent_bytes);
+            self.sent_bytes = 0;
+            free_large_buffer(&mut self.output);
+        }
+        Ok(())
+    }
+}
+
+fn free_large_buffer(buffer: &mut Vec<u8>) {
+    if buffer.is_empty() && buffer.capacity() > MAX_IDLE_BUFFER_BYTES {
+        *buffer = Vec::new();
+    }
+}
+
+pub(crate) fn describe_loss(cause: impl std::fmt::Display) -> Error {
+    Error::Unavailable(format!("the connection to the node failed: {cause}"))
+}

@@ -1,0 +1,63 @@
+//! The node to which a reader attaches.
+
+use std::path::{Path, PathBuf};
+
+use porthold_client::Credentials;
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
+use porthold_core::{DatabaseIdentity, Error, Result};
+use porthold_protocol::resp::attach::AttachAddress;
+
+pub(crate) struct Target {
+    cluster_file: PathBuf,
+    pub node_name: String,
+    pub address: AttachAddress,
+    pub identity: DatabaseIdentity,
+    pub page_count: u64,
+    /// Empty if the cluster has no credentials.
+    pub token: String,
+}
+
+impl Target {
+    /// `path` is a cluster file, or a directory that holds one.
+    pub fn load(path: &Path, node_name: &str, token: Option<String>) -> Result<Self> {
+        let cluster_file = if path.is_dir() { path.join(CLUSTER_FILE_NAME) } else { path.into() };
+        let cluster = ClusterConfig::load(&cluster_file)?;
+        if !cluster.find_node(node_name).is_some_and(|node| node.role.is_compute()) {
+            let file_name = cluster_file.display();
+            return Err(Error::Invalid(format!("{file_name} has no compute node {node_name:?}")));
+        }
+        let token = match token.filter(|_| cluster.credentials.is_some()) {
+            Some(token) => token.trim().into(),
+            None => {
+                let credentials = Credentials::load_for_client(&cluster, &cluster_file)?;
+                credentials.get_token().unwrap_or_default().into()
+            }
+        };
+        Ok(Self {
+            // An engine may change its working directory.
+            cluster_file: std::path::absolute(&cluster_file).unwrap_or(cluster_file),
+            node_name: node_name.into(),
+            address: AttachAddress::new(&cluster, node_name),
+            identity: cluster.get_identity(),
+            page_count: cluster.page_count,
+            token,
+        })
+    }
+
+    /// Fails unless `identity`, which `source` reports, is the reader's (invariant 17).
+    pub fn check_identity(&self, identity: DatabaseIdentity, source: &str) -> Result<()> {
+        if identity == self.identity {
+            return Ok(());
+        }
+        let expected = self.identity;
+        Err(Error::Diverged(format!("{source} has {identity}, and this reader has {expected}")))
+    }
+
+    /// Fails if the cluster file now describes another database, whose node has another address.
+    pub fn check_cluster_file(&self) -> Result<()> {
+        match ClusterConfig::load(&self.cluster_file) {
+            Ok(cluster) => self.check_identity(cluster.get_identity(), "the cluster file"),
+            Err(_) => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! The handshake with which a process attaches to the cache of a compute node on its machine.
+//!
+//! 1. The node sends a [`Challenge`].
+//! 2. The reader sends an [`AttachRequest`], with the proof that it has a token.
+//! 3. The node sends an [`AttachReply`], with the proof that it has the same token, and the
+//!    descriptors of its cache. The socket then carries tagged commands of the client port.
+//!
+//! Any process can bind an abstract address while the node is down. So no token is ever sent, and each
+//! proof is an HMAC of both nonces and the socket's name. Every message has a fixed size.
+
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::SocketAddr;
+use std::path::PathBuf;
+
+use bytes::{Buf, BufMut};
+use porthold_config::ClusterConfig;
+use porthold_core::{
+    DatabaseId, DatabaseIdentity, EpochId, Error, Incarnation, LogPosition, Lsn, Result,
+};
+use ring::hmac;
+use ring::rand::SystemRandom;
+
+use crate::resp::parse_error;
+use crate::version::{PROTOCOL_VERSIONS, Preface, VersionRange};
+
+/// The size of an encoded [`Challenge`].
+pub const CHALLENGE_BYTES: usize = size_of::<Preface>() + NONCE_BYTES + 16 + 8;
+/// The size of an encoded [`AttachRequest`].
+pub const REQUEST_BYTES: usize = REQUEST_BODY_BYTES + PROOF_BYTES;
+/// The size of an encoded [`AttachReply`]. The text of its error is padded with zeros, or truncated.
+pub const REPLY_BYTES: usize = 512;
+/// The most descriptors that accompany a reply.
+pub const MAX_DESCRIPTOR_COUNT: usize = 8;
+
+const NONCE_BYTES: usize = 16;
+const PROOF_BYTES: usize = 32;
+const REQUEST_BODY_BYTES: usize = size_of::<Preface>() + NONCE_BYTES + 8 + 8;
+
+/// Where a node accepts readers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AttachAddress {
+    /// `unix_socket_directory`. Without it, `name` is in the abstract namespace.
+    directory: Option<PathBuf>,
+    name: String,
+}
+
+impl AttachAddress {
+    /// Returns the address of the compute `node_name` of `cluster`.
+    pub fn new(cluster: &ClusterConfig, node_name: &str) -> Self {
+        let directory = cluster.settings.unix_socket_directory.clone();
+        let name = if directory.is_some() {
+            format!("{node_name}.shm")
+        } else {
+            format!("porthold/{}/{}/{node_name}", cluster.database, cluster.get_incarnation())
+        };
+        Self { directory, name }
+    }
+
+    /// Returns the socket's path, unless the address is abstract.
+    pub fn get_path(&self) -> Option<PathBuf> {
+        self.directory.as_ref().map(|directory| directory.join(&self.name))
+    }
+
+    /// Returns the address for `bind` and `connect`.
+    ///
+    /// # Errors
+    ///
+    /// If the path is too long for a socket.
+    pub fn to_socket_address(&self) -> io::Result<SocketAddr> {
+        match self.get_path() {
+            Some(path) => SocketAddr::from_pathname(path),
+            None => SocketAddr::from_abstract_name(&self.name),
+        }
+    }
+}
+
+impl std::fmt::Display for AttachAddress {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.get_path() {
+            Some(path) => path.display().fmt(formatter),
+            None => write!(formatter, "@{}", self.name),
+        }
+    }
+}
+
+/// The node's first message.
+#[derive(Clone, Copy, Debug)]
+pub struct Challenge(pub [u8; CHALLENGE_BYTES]);
+
+impl Challenge {
+    /// Creates a challenge, with a new nonce, of a node of `identity`.
+    pub fn new(identity: DatabaseIdentity) -> Self {
+        let mut bytes = [0; CHALLENGE_BYTES];
+        let mut output = &mut bytes[..];
+        put_prefix(&mut output);
+        output.put_u128_le(identity.database.0);
+        output.put_u64_le(identity.incarnation.0);
+        Self(bytes)
+    }
+
+    /// Returns the database that the node claims to serve.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if the node has no version in common with this build.
+    pub fn parse_identity(&self) -> Result<DatabaseIdentity> {
+        let mut input = split_prefix(&self.0)?;
+        let database = DatabaseId(input.get_u128_le());
+        Ok(DatabaseIdentity { database, incarnation: Incarnation(input.get_u64_le()) })
+    }
+}
+
+/// The reader's message.
+#[derive(Clone, Copy, Debug)]
+pub struct AttachRequest(pub [u8; REQUEST_BYTES]);
+
+impl AttachRequest {
+    /// Returns the newest position that the reader may have seen.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if the reader has no version in common with this build.
+    pub fn parse_position(&self) -> Result<LogPosition> {
+        let mut input = split_prefix(&self.0)?;
+        let epoch_id = EpochId(input.get_u64_le());
+        Ok(LogPosition { epoch_id, lsn: Lsn(input.get_u64_le()) })
+    }
+}
+
+/// The node's last message.
+#[derive(Clone, Copy, Debug)]
+pub struct AttachReply(pub [u8; REPLY_BYTES]);
+
+/// What both ends know after the second message, and what their proofs cover.
+#[derive(Clone, Debug)]
+pub struct Transcript {
+    /// The challenge, the request without its proof, and the socket's name.
+    bytes: Vec<u8>,
+    request: AttachRequest,
+}
+
+impl Transcript {
+    /// Joins the messages that were exchanged at `address`.
+    pub fn new(address: &AttachAddress, challenge: &Challenge, request: AttachRequest) -> Self {
+        let parts = [&challenge.0[..], &request.0[..REQUEST_BODY_BYTES], address.name.as_bytes()];
+        Self { bytes: parts.concat(), request }
+    }
+
+    /// Answers `challenge` for a reader that has `token` and may have seen the log up to `position`.
+    /// A cluster without credentials has the empty token.
+    pub fn answer_challenge(
+        address: &AttachAddress,
+        challenge: &Challenge,
+        token: &str,
+        position: LogPosition,
+    ) -> Self {
+        let mut request = [0; REQUEST_BYTES];
+        let mut output = &mut request[..];
+        put_prefix(&mut output);
+        output.put_u64_le(position.epoch_id.0);
+        output.put_u64_le(position.lsn.0);
+        let mut transcript = Self::new(address, challenge, AttachRequest(request));
+        let proof = hmac::sign(&create_key(token), &transcript.format_reader_claim());
+        transcript.request.0[REQUEST_BODY_BYTES..].copy_from_slice(proof.as_ref());
+        transcript
+    }
+
+    /// Returns the reader's message.
+    pub fn request(&self) -> &AttachRequest {
+        &self.request
+    }
+
+    /// Returns whether the request proves that the reader has `token`, in constant time.
+    pub fn proves_token(&self, token: &str) -> bool {
+        let proof = &self.request.0[REQUEST_BODY_BYTES..];
+        hmac::verify(&create_key(token), &self.format_reader_claim(), proof).is_ok()
+    }
+
+    /// Returns the reply with `result`. It has a proof only if the reader has proved `token`.
+    pub fn create_reply(&self, token: Option<&str>, result: Result<(), &Error>) -> AttachReply {
+        let mut reply = [0; REPLY_BYTES];
+        let (proof, body) = reply.split_at_mut(PROOF_BYTES);
+        let text = result.err().map(Error::to_string).unwrap_or_default();
+        let length = text.len().min(body.len());
+        body[..length].copy_from_slice(&text.as_bytes()[..length]);
+        if let Some(token) = token {
+            let tag = hmac::sign(&create_key(token), &self.format_node_claim(body));
+            proof.copy_from_slice(tag.as_ref());
+        }
+        AttachReply(reply)
+    }
+
+    /// Returns the result in `reply`, for a reader that has `token`.
+    ///
+    /// # Errors
+    ///
+    /// The node's refusal, or [`Error::Unauthorized`] if the reply does not prove `token`.
+    pub fn verify_reply(&self, token: &str, reply: &AttachReply) -> Result<()> {
+        let (proof, body) = reply.0.split_at(PROOF_BYTES);
+        if hmac::verify(&create_key(token), &self.format_node_claim(body), proof).is_err() {
+            return Err(Error::Unauthorized("the token is wrong, or the node lacks it".into()));
+        }
+        let text = String::from_utf8_lossy(body);
+        let text = text.trim_end_matches('\0');
+        if text.is_empty() {
+            return Ok(());
+        }
+        match text.strip_prefix(&Error::Diverged(String::new()).to_string()) {
+            Some(reason) => Err(Error::Diverged(reason.into())),
+            None => Err(parse_error(text)),
+        }
+    }
+
+    fn format_reader_claim(&self) -> Vec<u8> {
+        [b"R", &self.bytes[..]].concat()
+    }
+
+    fn format_node_claim(&self, reply_body: &[u8]) -> Vec<u8> {
+        [b"N", reply_body, &self.bytes].concat()
+    }
+}
+
+fn create_key(token: &str) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes())
+}
+
+/// Appends the preface and a nonce. The nonce comes from the kernel, so forked processes differ.
+fn put_prefix(output: &mut &mut [u8]) {
+    let nonce = ring::rand::generate::<[u8; NONCE_BYTES]>(&SystemRandom::new());
+    output.put_slice(PROTOCOL_VERSIONS.encode_preface().as_flattened());
+    output.put_slice(&nonce.expect("the operating system has random bytes").expose());
+}
+
+/// Checks the preface of `message`, and returns what follows the nonce.
+fn split_prefix(message: &[u8]) -> Result<&[u8]> {
+    let preface = *message.as_chunks().0.first_chunk().expect("a message starts with a preface");
+    let Some(versions) = VersionRange::decode_preface(preface) else {
+        return Err(Error::Invalid("the peer did not send an attach handshake".into()));
+    };
+    if versions.find_common_version(PROTOCOL_VERSIONS).is_none() {
+        return Err(Error::Invalid(format!(
+            "the peer has protocol_versions={versions}, and this build has {PROTOCOL_VERSIONS}"
+        )));
+    }
+    Ok(&message[size_of::<Preface>() + NONCE_BYTES..])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const POSITION: LogPosition = LogPosition { epoch_id: EpochId(7), lsn: Lsn(900) };
+
+    fn create_address(name: &str) -> AttachAddress {
+        AttachAddress { directory: None, name: name.into() }
+    }
+
+    #[test]
+    fn a_request_proves_only_its_token_challenge_address_and_position() {
+        let address = create_address("replica-0");
+        let challenge = Challenge::new(DatabaseIdentity::default());
+        let request = *Transcript::answer_challenge(&address, &challenge, "a", POSITION).request();
+        assert_eq!(request.parse_position(), Ok(POSITION));
+        assert!(Transcript::new(&address, &challenge, request).proves_token("a"));
+        assert!(!Transcript::new(&address, &challenge, request).proves_token("b"));
+        let other_challenge = Challenge::new(DatabaseIdentity::default());
+        assert!(!Transcript::new(&address, &other_challenge, request).proves_token("a"));
+        let other_address = create_address("replica-1");
+        assert!(!Transcript::new(&other_address, &challenge, request).proves_token("a"));
+        for index in 0..REQUEST_BYTES {
+            let mut changed = request;
+            changed.0[index] ^= 1;
+            assert!(!Transcript::new(&address, &challenge, changed).proves_token("a"), "{index}");
+        }
+    }
+
+    #[test]
+    fn a_reply_counts_only_with_the_token_of_its_request() {
+        let address = create_address("replica-0");
+        let challenge = Challenge::new(DatabaseIdentity::default());
+        let [transcript, other] =
+            [(); 2].map(|()| Transcript::answer_challenge(&address, &challenge, "a", POSITION));
+        for result in
+            [Ok(()), Err(Error::Diverged("x".into())), Err(Error::Unavailable("y".into()))]
+        {
+            let create_reply = |token| transcript.create_reply(token, result.as_ref().copied());
+            assert_eq!(transcript.verify_reply("a", &create_reply(Some("a"))), result);
+            for refusal in [
+                transcript.verify_reply("a", &create_reply(Some("b"))),
+                transcript.verify_reply("a", &create_reply(None)),
+                other.verify_reply("a", &create_reply(Some("a"))),
+            ] {
+                assert!(matches!(refusal, Err(Error::Unauthorized(_))), "{refusal:?}");
+            }
+        }
+    }
+}
