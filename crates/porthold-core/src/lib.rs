@@ -19,6 +19,7 @@ mod outcome;
 mod page_service;
 mod page_set;
 mod patch;
+mod prefetch;
 mod record;
 mod redo;
 mod running_time;
@@ -50,6 +51,7 @@ pub use outcome::{
 pub use page_service::{ImageRequest, ImageSource, PageImage, PageRequest, PageService, Priority};
 pub use page_set::{PageSet, PageSetBuilder};
 pub use patch::{Patch, PatchRedo, PatchView};
+pub use prefetch::{prefetch_line, prefetch_line_for_write, prefetch_value};
 pub use record::{
     CommitView, LogBatch, MAX_RECORD_BYTES, Pin, RECORD_HEADER_BYTES, Record, Retention,
     count_skipped_lsns, encode_commit, encode_epoch, encode_epoch_after_gap, encode_imported_ids,

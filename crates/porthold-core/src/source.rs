@@ -11,6 +11,18 @@ pub trait Source<Request, Reply>: Send + Sync {
     /// source is dropped first. The sink may run before this returns.
     fn start_request(&self, request: Request, sink: Arc<dyn Sink<Reply>>, tag: u64);
 
+    /// As [`Self::start_request`] for each of `requests` with its tag. A source overrides it to take
+    /// its lock and read its clock once, so `requests` must not call the source.
+    fn start_requests(
+        &self,
+        requests: &mut dyn Iterator<Item = (u64, Request)>,
+        sink: &Arc<dyn Sink<Reply>>,
+    ) {
+        for (tag, request) in requests {
+            self.start_request(request, sink.clone(), tag);
+        }
+    }
+
     /// Returns how long a request that starts now is expected to queue before it is sent: zero while
     /// nothing queues. The cache refuses a read that would queue for too long. It never blocks. A
     /// wrong value costs time, not correctness.

@@ -1,16 +1,15 @@
 //! A client's requests to one group of endpoints: queueing, sending, hedging, retrying and expiry.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn, Priority, Result};
+use porthold_core::{Error, Lsn, Priority, Result, prefetch_value};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::queue::Queue;
 use crate::router::{Attempt, Route, Router};
-use crate::{EndpointSet, ErrorClass, Liveness, Request, RequestOptions};
+use crate::{DeadlineKey, DeadlineSet, EndpointSet, ErrorClass, Liveness, Request, RequestOptions};
 
 /// An id is a sequence number followed by this many bits of slab index, so it is never reused.
 const INDEX_BITS: u32 = 17;
@@ -51,7 +50,8 @@ struct Entry<R> {
     /// `None` once it has finished. The entry stays until it has no attempts.
     request: Option<R>,
     route: Route,
-    check_at: Instant,
+    /// Its next check, while it is unfinished.
+    check: Option<DeadlineKey>,
 }
 
 /// The state machine of the requests to one group of equivalent endpoints.
@@ -66,8 +66,8 @@ pub struct Dispatcher<R: Request> {
     entries: Slab<Entry<R>>,
     /// By priority.
     queues: [Queue; 3],
-    /// The `check_at` and id of each unfinished request. It replaces a runtime timer for each.
-    checks: BTreeSet<(Instant, u64)>,
+    /// When each unfinished request is next checked. It replaces a runtime timer for each.
+    checks: DeadlineSet,
     counters: Counters,
 }
 
@@ -79,7 +79,7 @@ impl<R: Request> Dispatcher<R> {
             router: Router::new(endpoints, now),
             entries: Slab::new(),
             queues: Default::default(),
-            checks: BTreeSet::new(),
+            checks: DeadlineSet::default(),
             counters: Counters::default(),
         }
     }
@@ -101,7 +101,7 @@ impl<R: Request> Dispatcher<R> {
             last_endpoint: 0,
         };
         let request = Some(request);
-        self.entries.insert(Entry { id, request, route, check_at: now });
+        self.entries.insert(Entry { id, request, route, check: None });
         if index == MAX_REQUESTS {
             self.finish_entry(index, Err(REFUSAL));
         } else {
@@ -122,6 +122,17 @@ impl<R: Request> Dispatcher<R> {
         }
     }
 
+    /// Starts loading what [`Self::handle_reply`] reads for each of `ids`. The pages that arrived during a
+    /// round trip have displaced it from the processor's cache.
+    pub fn prefetch_requests(&mut self, ids: impl ExactSizeIterator<Item = u64>) {
+        self.completions.reserve(ids.len());
+        for id in ids {
+            if let Some(entry) = self.entries.get(id as usize % MAX_REQUESTS) {
+                prefetch_value(entry);
+            }
+        }
+    }
+
     /// Handles the reply of `endpoint` to the request `id`. A duplicate or unknown one is ignored.
     pub fn handle_reply(
         &mut self,
@@ -139,7 +150,8 @@ impl<R: Request> Dispatcher<R> {
             result = Err(error);
         }
         // An overdue check shows that this process was stalled, so the reply may have waited unread.
-        let stall = self.get_next_timeout().map_or(Duration::ZERO, |due| now - due);
+        let overdue_at = self.get_next_timeout().filter(|&due_at| due_at < now);
+        let stall = overdue_at.map_or(Duration::ZERO, |due_at| now - due_at);
         let error = result.as_ref().err().map(ErrorClass::from);
         self.router.record_reply(&attempt, error, stall, now);
         match (index, result) {
@@ -194,12 +206,12 @@ impl<R: Request> Dispatcher<R> {
 
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn get_next_timeout(&self) -> Option<Instant> {
-        self.checks.first().map(|&(check_at, _)| check_at)
+        self.checks.get_first().map(|(check_at, _)| check_at)
     }
 
     /// Expires, hedges and resends the requests whose check is due.
     pub fn handle_timeout(&mut self, now: Instant) {
-        while let Some(&(_, id)) = self.checks.first().filter(|(check_at, _)| *check_at <= now) {
+        while let Some((_, id)) = self.checks.get_first().filter(|(check_at, _)| *check_at <= now) {
             self.check_entry(id as usize % MAX_REQUESTS, now);
         }
         self.send_queued(now);
@@ -212,7 +224,16 @@ impl<R: Request> Dispatcher<R> {
 
     /// Returns how long a request of `priority` is expected to queue: zero while nothing does.
     pub fn estimate_wait(&self, priority: Priority) -> Duration {
+        if !self.has_queue(priority) {
+            return Duration::ZERO;
+        }
         self.queues[..=priority as usize].iter().map(Queue::estimate_wait).sum()
+    }
+
+    /// Returns whether a request of `priority` or a higher one waits for a slot.
+    #[inline]
+    fn has_queue(&self, priority: Priority) -> bool {
+        self.queues[..=priority as usize].iter().any(|queue| !queue.ids.is_empty())
     }
 
     /// Returns the current measurements.
@@ -311,7 +332,6 @@ impl<R: Request> Dispatcher<R> {
             return self
                 .finish_entry(index, Err(Error::Timeout { waiting_on, need_lsn, have_lsn }));
         }
-        let has_queue = self.queues[..=priority as usize].iter().any(|it| !it.ids.is_empty());
         if let Some(attempt) = self.router.find_useful_attempt(route) {
             let (age, hedge_delay) =
                 (now - attempt.sent_at, self.router.endpoints.get_hedge_delay());
@@ -331,7 +351,7 @@ impl<R: Request> Dispatcher<R> {
             }
             let interval = if age < hedge_delay { hedge_delay - age } else { age };
             self.schedule_check(index, now + interval.min(MAX_CHECK_INTERVAL));
-        } else if has_queue || !self.try_send(index, now) {
+        } else if self.has_queue(priority) || !self.try_send(index, now) {
             self.queues[priority as usize].ids.insert(self.entries[index].id);
             self.schedule_check(index, now + 10 * MAX_CHECK_INTERVAL);
         }
@@ -379,10 +399,10 @@ impl<R: Request> Dispatcher<R> {
                 self.send_hedge(index, endpoint, now);
             }
         }
-        self.schedule_check(
-            index,
-            now + self.router.endpoints.get_hedge_delay().min(MAX_FIRST_CHECK_DELAY),
-        );
+        let delay = self.router.endpoints.get_hedge_delay().min(MAX_FIRST_CHECK_DELAY);
+        self.cancel_check(index);
+        let entry = &mut self.entries[index];
+        entry.check = Some(self.checks.append(options.deadline.min(now + delay), entry.id));
         true
     }
 
@@ -401,15 +421,23 @@ impl<R: Request> Dispatcher<R> {
     }
 
     fn schedule_check(&mut self, index: usize, check_at: Instant) {
+        self.cancel_check(index);
         let entry = &mut self.entries[index];
-        self.checks.remove(&(entry.check_at, entry.id));
-        entry.check_at = check_at.min(entry.route.options.deadline);
-        self.checks.insert((entry.check_at, entry.id));
+        let check_at = check_at.min(entry.route.options.deadline);
+        entry.check = Some(self.checks.insert(check_at, entry.id));
+    }
+
+    #[inline]
+    fn cancel_check(&mut self, index: usize) {
+        let entry = &mut self.entries[index];
+        if let Some(key) = entry.check.take() {
+            self.checks.remove(key, entry.id);
+        }
     }
 
     fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
+        self.cancel_check(index);
         let entry = &mut self.entries[index];
-        self.checks.remove(&(entry.check_at, entry.id));
         self.queues[entry.route.options.priority as usize].remove_id(entry.id);
         let request = entry.request.take().expect("the entry is unfinished");
         self.remove_if_unused(index);

@@ -24,9 +24,16 @@ use crate::{Dispatcher, EndpointSet, Request, RequestOptions};
 pub struct Call<R: Request> {
     /// What to send.
     pub request: R,
-    sink: Arc<dyn Sink<R::Reply>>,
+    sink: SinkHandle<R::Reply>,
     tag: u64,
 }
+
+/// A sink with a second reference count, which belongs to one driver. All workers share the sink's
+/// own, so its cache line would move between them for each request.
+type SinkHandle<Reply> = Arc<Arc<dyn Sink<Reply>>>;
+
+/// A cache has two sinks for one driver.
+const MAX_SINK_COUNT: usize = 4;
 
 impl<R: Request> Request for Call<R> {
     type Reply = R::Reply;
@@ -50,6 +57,22 @@ struct State<R: Request> {
     senders: Vec<Option<(Waker, usize)>>,
     /// The task of [`Driver::run_timers`], and the time for which it is armed.
     timer: Option<(Waker, Option<Instant>)>,
+    /// The sinks of the latest batches of requests, oldest first.
+    sinks: Vec<SinkHandle<R::Reply>>,
+}
+
+impl<R: Request> State<R> {
+    fn get_sink_handle(&mut self, sink: &Arc<dyn Sink<R::Reply>>) -> SinkHandle<R::Reply> {
+        if let Some(handle) = self.sinks.iter().find(|&handle| Arc::ptr_eq(&**handle, sink)) {
+            return handle.clone();
+        }
+        if self.sinks.len() == MAX_SINK_COUNT {
+            self.sinks.remove(0);
+        }
+        let handle = Arc::new(sink.clone());
+        self.sinks.push(handle.clone());
+        handle
+    }
 }
 
 /// A [`Dispatcher`] that any thread may use. One task must run [`Self::run_timers`].
@@ -65,7 +88,7 @@ impl<R: Request> Driver<R> {
         let senders = vec![None; endpoints.get_count()];
         let dispatcher = Dispatcher::new(endpoints, Instant::now());
         Self {
-            state: Mutex::new(State { dispatcher, senders, timer: None }).into(),
+            state: Mutex::new(State { dispatcher, senders, timer: None, sinks: Vec::new() }).into(),
             wait_micros: Default::default(),
         }
     }
@@ -155,7 +178,7 @@ impl<R: Request> Driver<R> {
         let (now, mut wakers) = (Instant::now(), SmallVec::<[Waker; 4]>::new());
         let mut state = lock_spinning(&self.state);
         let output = change(&mut state, now);
-        let State { dispatcher, senders, timer } = &mut *state;
+        let State { dispatcher, senders, timer, .. } = &mut *state;
         for (endpoint, sender) in senders.iter_mut().enumerate() {
             let ready = sender.take_if(|(_, count)| dispatcher.count_unsent(endpoint) >= *count);
             wakers.extend(ready.map(|(waker, _)| waker));
@@ -171,7 +194,7 @@ impl<R: Request> Driver<R> {
                 self.wait_micros[priority as usize].store(micros, Relaxed);
             }
         }
-        let completions = Vec::from_iter(dispatcher.completions.drain(..));
+        let completions = std::mem::take(&mut dispatcher.completions);
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
         deliver_results(completions);
@@ -181,7 +204,21 @@ impl<R: Request> Driver<R> {
 
 impl<R: Request> Source<R, R::Reply> for Driver<R> {
     fn start_request(&self, request: R, sink: Arc<dyn Sink<R::Reply>>, tag: u64) {
-        self.update(|dispatcher, now| dispatcher.submit(Call { request, sink, tag }, now));
+        let call = Call { request, sink: Arc::new(sink), tag };
+        self.update(|dispatcher, now| dispatcher.submit(call, now));
+    }
+
+    fn start_requests(
+        &self,
+        requests: &mut dyn Iterator<Item = (u64, R)>,
+        sink: &Arc<dyn Sink<R::Reply>>,
+    ) {
+        self.update_state(|state, now| {
+            let sink = state.get_sink_handle(sink);
+            for (tag, request) in requests {
+                state.dispatcher.submit(Call { request, sink: sink.clone(), tag }, now);
+            }
+        });
     }
 
     fn estimate_wait(&self, priority: Priority) -> Duration {

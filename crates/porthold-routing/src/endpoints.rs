@@ -129,6 +129,7 @@ impl EndpointSet {
     }
 
     /// Returns the value of [`Self::set_preference`].
+    #[inline]
     pub fn get_preference(&self, index: usize) -> u32 {
         self.endpoints[index].preference
     }
@@ -263,11 +264,17 @@ impl EndpointSet {
     /// endpoints that are all distant or all overloaded are not slow.
     #[inline]
     pub fn is_slow(&self, index: usize, now: Instant) -> bool {
-        self.endpoints[index].get_latency_seconds(now) > Some(self.find_slow_threshold(now))
+        self.exceeds_latency(index, self.find_slow_threshold(now), now)
     }
 
     #[inline]
-    fn find_slow_threshold(&self, now: Instant) -> f64 {
+    pub(crate) fn exceeds_latency(&self, index: usize, seconds: f64, now: Instant) -> bool {
+        self.endpoints[index].get_latency_seconds(now).is_some_and(|latency| latency > seconds)
+    }
+
+    /// Returns the latency in seconds above which an endpoint is slow.
+    #[inline]
+    pub(crate) fn find_slow_threshold(&self, now: Instant) -> f64 {
         let usable = self.endpoints.iter().filter(|endpoint| !endpoint.is_failed());
         let latencies = usable.filter_map(|endpoint| endpoint.get_latency_seconds(now));
         latencies.fold(f64::INFINITY, f64::min) * SLOW_FACTOR + SLOW_MARGIN_SECONDS

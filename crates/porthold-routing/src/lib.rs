@@ -7,6 +7,7 @@
 //! [`ownership`] assigns each page to a replica.
 
 mod budget;
+mod deadlines;
 mod dispatcher;
 mod driver;
 mod endpoints;
@@ -20,6 +21,7 @@ mod router;
 mod subscription;
 mod window;
 
+pub use deadlines::{DeadlineKey, DeadlineSet};
 pub use dispatcher::{Counters, Dispatcher};
 pub use driver::{Call, Driver};
 pub use endpoints::{EndpointSet, Liveness};

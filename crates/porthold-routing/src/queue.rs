@@ -35,8 +35,9 @@ impl Queue {
         }
     }
 
+    #[inline]
     pub fn remove_id(&mut self, id: u64) {
-        if self.ids.remove(&id) && self.ids.is_empty() {
+        if !self.ids.is_empty() && self.ids.remove(&id) && self.ids.is_empty() {
             *self = Self::default();
         }
     }

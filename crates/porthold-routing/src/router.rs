@@ -141,15 +141,21 @@ impl Router {
         let Route { options, failed, submitted_at, .. } = route;
         let (turn_endpoint, turn_length) = self.turn;
         let window = self.select_window(options);
-        let (mut best_health, mut choice) = ((true, true), None);
-        for endpoint in (turn_endpoint + 1..self.destinations.len()).chain(0..turn_endpoint + 1) {
+        let slow_seconds = self.endpoints.find_slow_threshold(now);
+        let mut best_health = u8::MAX;
+        let mut best_rank = u128::MAX;
+        let mut choice = None;
+        let mut endpoint = turn_endpoint;
+        for _ in 0..self.destinations.len() {
+            endpoint = if endpoint + 1 == self.destinations.len() { 0 } else { endpoint + 1 };
             if route.find_attempt(endpoint).is_some()
                 || !self.is_suitable(endpoint, options.need_lsn)
             {
                 continue;
             }
             let destination = &self.destinations[endpoint];
-            let health = (failed.contains(&endpoint), self.endpoints.is_slow(endpoint, now));
+            let is_slow = self.endpoints.exceeds_latency(endpoint, slow_seconds, now);
+            let health = u8::from(failed.contains(&endpoint)) << 1 | u8::from(is_slow);
             let has_turn =
                 destination.is_distant && endpoint == turn_endpoint && turn_length < TURN_REQUESTS;
             let order = match options.affinity {
@@ -159,14 +165,19 @@ impl Router {
                 None => 2 + self.count_attempts_ahead(endpoint, options.priority) as u64,
             };
             let may_wait = destination.applied_lsn < Some(options.need_lsn);
-            let rank = (health, may_wait, self.endpoints.get_preference(endpoint), order);
+            // An integer, because copies of a tuple of flags stall store forwarding.
+            let rank = u128::from(health) << 97
+                | u128::from(may_wait) << 96
+                | u128::from(self.endpoints.get_preference(endpoint)) << 64
+                | u128::from(order);
             best_health = best_health.min(health);
             let has_slot = window.is_none_or(|it| destination.windows[it as usize].has_slot());
-            if has_slot && choice.is_none_or(|(best, _)| rank < best) {
-                choice = Some((rank, endpoint));
+            if has_slot && rank < best_rank {
+                best_rank = rank;
+                choice = Some((health, endpoint));
             }
         }
-        let ((health, ..), endpoint) = choice?;
+        let (health, endpoint) = choice?;
         (health == best_health
             || self.endpoints.get_latency(endpoint, now) <= Some(now - *submitted_at))
         .then_some(endpoint)

@@ -10,19 +10,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use porthold_config::NodeConfig;
-use porthold_core::{Error, LogPosition, Result};
+use porthold_core::{Error, Result};
 use porthold_net::{
     FramedConnection, FramedServiceId, LazyTimer, Transport, describe_connection_error,
 };
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
     HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, MAX_BATCH_INTERVAL,
-    ReadReply, ReplyHeader, ReplyMessage, RequestHeader,
+    ReplyHeader, ReplyMessage, RequestHeader,
 };
 use porthold_routing::Liveness;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::client::Lane;
+use super::history::check_positions;
 use super::requests::WireRequest;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -82,6 +83,8 @@ struct Connection<'a, R: WireRequest> {
     unheard_ticks: u32,
     /// The received part of the next frame, at the last tick.
     partial_bytes: usize,
+    /// Empty between frames.
+    replies: Vec<ReplyMessage>,
 }
 
 impl<'a, R: WireRequest> Connection<'a, R> {
@@ -101,6 +104,7 @@ impl<'a, R: WireRequest> Connection<'a, R> {
             unsent_ticks: 0,
             unheard_ticks: 0,
             partial_bytes: 0,
+            replies: Vec::new(),
         }
     }
 
@@ -169,22 +173,13 @@ impl<'a, R: WireRequest> Connection<'a, R> {
                 header.shard, self.lane.shard
             )));
         }
-        let (mut replies, mut payload_bytes) = (Vec::with_capacity(16), 0);
+        let mut payload_bytes = 0;
         while !frame.is_empty() {
-            let ReplyMessage { id, page, mut outcome } = ReplyMessage::decode(&mut frame)?;
-            if let Ok(ReadReply { high_lsn: lsn, epoch_id, ref bytes, .. }) = outcome {
-                payload_bytes += bytes.len() as u64;
-                match (self.lane.check_history)(LogPosition { epoch_id, lsn }) {
-                    Ok(true) => {}
-                    Ok(false) => {
-                        let text = format!("the node has another history at lsn={lsn}");
-                        return Err(Error::Unavailable(text));
-                    }
-                    Err(error) => outcome = Err(error),
-                }
-            }
-            replies.push((id, outcome.map(|reply| R::convert_reply(page, reply))));
+            let reply = ReplyMessage::decode(&mut frame)?;
+            payload_bytes += reply.outcome.as_ref().map_or(0, |reply| reply.bytes.len() as u64);
+            self.replies.push(reply);
         }
+        check_positions(&mut self.replies, &*self.lane.check_history)?;
         self.lane.received_bytes.fetch_add(payload_bytes, Relaxed);
         if let Some(echo_micros) = header.echo_micros {
             let micros =
@@ -197,7 +192,9 @@ impl<'a, R: WireRequest> Connection<'a, R> {
         self.lane.driver.update(|dispatcher, now| {
             dispatcher.set_distant(self.index, self.round_trip >= DISTANT_ROUND_TRIP);
             dispatcher.handle_progress(self.index, header.progress.map(|it| it.applied_lsn), now);
-            for (id, result) in replies {
+            dispatcher.prefetch_requests(self.replies.iter().map(|reply| reply.id));
+            for ReplyMessage { id, page, outcome } in self.replies.drain(..) {
+                let result = outcome.map(|reply| R::convert_reply(page, reply));
                 dispatcher.handle_reply(self.index, id, result, now);
             }
         });

@@ -2,6 +2,7 @@
 
 mod client;
 mod connection;
+mod history;
 mod requests;
 
 pub(crate) use self::client::HistoryCheck;
