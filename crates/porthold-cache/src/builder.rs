@@ -15,7 +15,7 @@ use crate::readahead::Detectors;
 use crate::replay::CacheWriter;
 use crate::sampling::ReadSample;
 use crate::source::{CacheObserver, CacheServices, CopySource, CopySourceList};
-use crate::state::CacheState;
+use crate::state::{CacheState, StateAddresses};
 use crate::sync::Mutex;
 use crate::tuning::run_tuner;
 
@@ -86,6 +86,7 @@ impl CacheBuilder {
         let inner = Arc::new_cyclic(|weak_inner| CacheInner {
             sample: ReadSample::new(),
             publication: CachePadded::default(),
+            addresses: StateAddresses::new(&state),
             state: CachePadded::new(Mutex::new(state)),
             sinks: create_sinks(weak_inner, &context),
             prefetch_queue: spawn_prefetcher(weak_inner.clone()),

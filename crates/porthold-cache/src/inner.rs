@@ -11,7 +11,7 @@ use crate::eviction::Placement;
 use crate::readahead::Detectors;
 use crate::sampling::ReadSample;
 use crate::source::PageCopy;
-use crate::state::CacheState;
+use crate::state::{CacheState, StateAddresses};
 use crate::sync::Mutex;
 
 pub(crate) struct CacheInner {
@@ -20,6 +20,7 @@ pub(crate) struct CacheInner {
     /// Notified when the visible LSN rises.
     pub(crate) publication: CachePadded<Notify>,
     pub(crate) state: CachePadded<Mutex<CacheState>>,
+    pub(crate) addresses: StateAddresses,
     pub(crate) sinks: ReplySinks,
     /// The pages to prefetch or read ahead.
     pub(crate) prefetch_queue: mpsc::Sender<(PageId, Placement)>,

@@ -1,10 +1,12 @@
 //! The parts of a cache that its lock protects.
 
+use std::sync::Arc;
+
 use porthold_core::{Lsn, PageId};
 
 use crate::context::CacheContext;
-use crate::history::History;
-use crate::miss::{FragmentPolicy, Load, LoadTable};
+use crate::history::{History, HistoryAddresses};
+use crate::miss::{FragmentPolicy, Load, LoadAddresses, LoadTable};
 use crate::pool::FramePool;
 use crate::read_options::ReadOptions;
 
@@ -20,6 +22,29 @@ pub(crate) struct CacheState {
     pub(crate) replayed_lsn: Lsn,
     /// Identifies the catch-up work that belongs to the latest skip.
     pub(crate) skip_count: u64,
+}
+
+/// The parts of a [`CacheState`] that a miss prefetches before it takes the lock. Otherwise the holder
+/// would spend most of its time waiting for memory.
+pub(crate) struct StateAddresses {
+    pub(crate) history: HistoryAddresses,
+    pub(crate) loads: Arc<LoadAddresses>,
+}
+
+impl StateAddresses {
+    pub(crate) fn new(state: &CacheState) -> Self {
+        Self {
+            history: HistoryAddresses::new(&state.history),
+            loads: state.loads.addresses.clone(),
+        }
+    }
+
+    /// Starts loading what starting or ending a load of `page` touches.
+    #[inline]
+    pub(crate) fn prefetch_page(&self, page: PageId) {
+        self.history.prefetch_page(page);
+        self.loads.prefetch_bucket(page);
+    }
 }
 
 impl CacheState {

@@ -4,6 +4,7 @@
 //! in `tail` or bounded by `index` or `page_sets`. While the page service keeps up, records leave
 //! the tail after it has applied them, and the window index stays empty.
 
+mod addresses;
 mod discards;
 mod global_floor;
 mod page_sets;
@@ -16,6 +17,7 @@ use std::ops::Range;
 use porthold_core::{Change, Lsn, PageId, PageRange, PageSet};
 use smallvec::SmallVec;
 
+pub(crate) use self::addresses::HistoryAddresses;
 use self::discards::DiscardMap;
 pub(crate) use self::discards::to_inclusive;
 use self::global_floor::GlobalFloorMap;
@@ -101,25 +103,12 @@ impl History {
         (replace(&mut self.page_sets, page_sets), replace(&mut self.discards, discards))
     }
 
-    /// Starts loading what the first lookup of `page` reads.
-    pub(crate) fn prefetch_page(&self, page: PageId) {
-        prefetch_line(self.locate_records(page));
-        if let LastWrittenIndex::Window(window) = &self.index {
-            window.prefetch_bucket(page);
-        }
-    }
-
-    /// Returns the address that [`Self::list_records_after`] usually reads, to prefetch.
-    pub(crate) fn locate_records(&self, page: PageId) -> *const u8 {
-        self.tail.locate_head(page)
-    }
-
     /// Records replayed `changes`. `durable_lsn` is what the page service has durably applied.
     pub(crate) fn record_changes(&mut self, changes: &[Change<'_>], durable_lsn: Option<Lsn>) {
-        changes
-            .iter()
-            .filter_map(Change::page)
-            .for_each(|page| prefetch_line(self.locate_records(page)));
+        let heads = self.tail.get_addresses();
+        for page in changes.iter().filter_map(Change::page) {
+            prefetch_line(heads.locate_head(page));
+        }
         let mut evicted = SmallVec::<[(PageId, Lsn); 64]>::new();
         for &change in changes {
             match change {

@@ -29,6 +29,22 @@ struct Head {
     filter: u64,
 }
 
+/// The memory of a tail's heads, to prefetch.
+#[derive(Clone, Copy)]
+pub(super) struct HeadAddresses {
+    start: usize,
+    count: usize,
+}
+
+impl HeadAddresses {
+    #[inline]
+    pub(super) fn locate_head(self, page: PageId) -> *const u8 {
+        std::ptr::without_provenance(
+            self.start + hash_to_index(page, self.count) * size_of::<Head>(),
+        )
+    }
+}
+
 fn compute_filter_bits(page: PageId) -> u64 {
     let hash = hash_for_sample(page);
     1 << (hash % 64) | 1 << (hash / 64 % 64)
@@ -83,8 +99,8 @@ impl LogTail {
         self.end_position as usize - 1
     }
 
-    pub(super) fn locate_head(&self, page: PageId) -> *const u8 {
-        std::ptr::from_ref(&self.heads[hash_to_index(page, self.heads.len())]).cast()
+    pub(super) fn get_addresses(&self) -> HeadAddresses {
+        HeadAddresses { start: self.heads.as_ptr().addr(), count: self.heads.len() }
     }
 
     fn read_entry(&self, position: u64) -> (TailEntry<'_>, u64) {

@@ -75,6 +75,11 @@ impl Bucket {
         if self.length == BITMAP_LENGTH {
             return bytemuck::cast_ref::<_, BitmapBucket>(self).get_bound(tag);
         }
+        // Most pages have no entry. This test is vectorized, and decoding is not.
+        let matches = self.entries.iter().map(|&entry| u16::from(entry >> STEP_BITS == tag));
+        if matches.fold(0, |any, is_match| any | is_match) == 0 {
+            return 0;
+        }
         self.decode().find(|entry| entry.1 == tag).map_or(0, |entry| entry.0)
     }
 
@@ -198,6 +203,33 @@ impl BitmapBucket {
     }
 }
 
+/// Returns the bucket and the tag of `page`. Consecutive pages map to consecutive buckets, so a sorted
+/// page set loads sequentially.
+fn locate_page(page: PageId, bucket_bits: u32) -> (usize, u16) {
+    let high_bits = page.0 >> bucket_bits;
+    let rotation = high_bits.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+    let index = page.0.wrapping_add(rotation) & ((1 << bucket_bits) - 1);
+    (index as usize, (high_bits % u64::from(PADDING_TAG)) as u16)
+}
+
+/// The memory of an index's buckets, to prefetch.
+#[derive(Clone, Copy)]
+pub(super) struct BucketAddresses {
+    start: usize,
+    bucket_bits: u32,
+}
+
+impl BucketAddresses {
+    #[inline]
+    pub(super) fn prefetch_bucket(self, page: PageId) {
+        let (index, _) = locate_page(page, self.bucket_bits);
+        let address = self.start + index * size_of::<Bucket>();
+        for offset in (0..size_of::<Bucket>()).step_by(64) {
+            prefetch_line(std::ptr::without_provenance::<u8>(address + offset));
+        }
+    }
+}
+
 /// Bounds the last inserted change of every page, in fixed memory.
 pub(crate) struct WindowIndex {
     buckets: PrefaultedArray<Bucket>,
@@ -225,12 +257,13 @@ impl WindowIndex {
         self.buckets.commit_ahead(tail_bytes);
     }
 
-    /// Consecutive pages map to consecutive buckets, so a sorted page set loads sequentially.
-    fn locate_page(&self, page: PageId) -> (usize, u16) {
-        let high_bits = page.0 >> self.bucket_bits;
-        let rotation = high_bits.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        let index = page.0.wrapping_add(rotation) & ((1 << self.bucket_bits) - 1);
-        (index as usize, (high_bits % u64::from(PADDING_TAG)) as u16)
+    pub(super) fn get_addresses(&self) -> BucketAddresses {
+        BucketAddresses { start: self.buckets.as_ptr().addr(), bucket_bits: self.bucket_bits }
+    }
+
+    /// Returns whether a lookup reads a bucket.
+    pub(super) fn has_entries(&self) -> bool {
+        self.newest_lsn > self.floor
     }
 
     /// Allows the changes at or below `lsn` to be dropped. Every bound is then at least `lsn`.
@@ -242,28 +275,22 @@ impl WindowIndex {
     pub(crate) fn insert_batch(&mut self, changes: impl Iterator<Item = (PageId, Lsn)> + Clone) {
         let floor = self.floor;
         let changes = changes.filter(|&(_, lsn)| lsn > floor);
-        changes.clone().for_each(|(page, _)| self.prefetch_bucket(page));
+        let addresses = self.get_addresses();
+        changes.clone().for_each(|(page, _)| addresses.prefetch_bucket(page));
         for (page, lsn) in changes {
-            let (index, tag) = self.locate_page(page);
+            let (index, tag) = locate_page(page, self.bucket_bits);
             self.buckets.count_random_write();
             self.buckets[index].insert(tag, lsn.0, floor.0);
             self.newest_lsn = self.newest_lsn.max(lsn);
         }
     }
 
-    pub(crate) fn prefetch_bucket(&self, page: PageId) {
-        if self.newest_lsn > self.floor {
-            let bytes = bytemuck::bytes_of(&self.buckets[self.locate_page(page).0]);
-            bytes.iter().step_by(64).for_each(|line| prefetch_line(line));
-        }
-    }
-
     /// Returns an LSN at or above the last inserted change to `page`.
     pub(crate) fn get_bound(&self, page: PageId) -> Lsn {
-        if self.newest_lsn <= self.floor {
+        if !self.has_entries() {
             return self.floor;
         }
-        let (index, tag) = self.locate_page(page);
+        let (index, tag) = locate_page(page, self.bucket_bits);
         Lsn(self.buckets[index].get_bound(tag)).max(self.floor)
     }
 }

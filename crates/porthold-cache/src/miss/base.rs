@@ -47,10 +47,7 @@ impl Base {
 
     /// Takes a validated reply of the page service.
     #[inline(always)]
-    pub(super) fn from_fetch(plan: &LoadPlan, mut image: PageImage, origin: BaseOrigin) -> Self {
-        if image.through_lsn < plan.required_lsn {
-            image.bytes = detach_bytes(&image.bytes);
-        }
+    pub(super) fn from_fetch(image: PageImage, origin: BaseOrigin) -> Self {
         Self { image, later_changes: Vec::new(), origin }
     }
 

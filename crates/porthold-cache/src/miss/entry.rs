@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use porthold_core::Result;
+use porthold_routing::DeadlineKey;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -26,6 +27,8 @@ pub(crate) struct Entry {
     pub(super) started_at: Instant,
     pub(super) waiters: Waiters,
     pub(super) shard_index: usize,
+    /// Set while it waits for a copy.
+    pub(super) deadline_key: Option<DeadlineKey>,
     /// What its copy of the tail takes beyond a page.
     record_bytes: usize,
     /// Whether it has had to wait for the page service to catch up.
@@ -60,6 +63,7 @@ impl Entry {
             started_at: now,
             waiters: Waiters { first: Some(waiter), ..Waiters::default() },
             shard_index,
+            deadline_key: None,
             record_bytes,
             is_waiting: false,
             fetch_started_at: Some(now),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::task::Waker;
 
-use porthold_core::{Error, Lsn, PageImage, Result};
+use porthold_core::{Error, Lsn, PageImage, Result, prefetch_value};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -77,6 +77,14 @@ pub(crate) struct Waiters {
 impl Waiters {
     pub(super) fn is_empty(&self) -> bool {
         self.first.is_none() && self.joined.is_empty()
+    }
+
+    /// Starts loading what [`Self::deliver_result`] writes for the first waiter.
+    #[inline]
+    pub(super) fn prefetch_inbox(&self) {
+        if let Some(waiter) = &self.first {
+            prefetch_value(Arc::as_ptr(&waiter.inbox));
+        }
     }
 
     /// The caller must not hold the cache's lock.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn, PageId, Priority, Result};
+use porthold_core::{Error, Lsn, PageId, Priority, Result, prefetch_line_for_write};
 use tokio::time::Instant;
 
 use crate::context::CacheContext;
@@ -92,6 +92,13 @@ impl LoadLimits {
             admitted_lsns: vec![Lsn(0); ADMITTED_LSN_COUNT].into(),
             ..Self::default()
         }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_counters(&self) {
+        prefetch_line_for_write(&self.miss_count);
+        prefetch_line_for_write(&self.fetch_count);
+        prefetch_line_for_write(self.shards.as_ptr());
     }
 
     pub(super) fn locate_shard(&self, context: &CacheContext, page: PageId) -> usize {

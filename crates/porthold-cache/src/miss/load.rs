@@ -61,6 +61,18 @@ pub(crate) enum Reply {
     Completion,
 }
 
+impl Reply {
+    /// Returns the page of a reply that may complete its load.
+    pub(crate) fn get_page(&self) -> Option<PageId> {
+        match self {
+            Self::Image(Ok(image)) => Some(image.page),
+            Self::Copy { result: Ok(Some(copy)), .. } => Some(copy.image.page),
+            Self::Records(Ok(changes)) => Some(changes.page),
+            _ => None,
+        }
+    }
+}
+
 enum BaseState {
     Missing,
     AwaitingCopy {
@@ -324,7 +336,12 @@ impl Load {
         let error = match result {
             Ok(image) => match request.validate_image(&image, self.plan.range.len()) {
                 Ok(()) => {
-                    self.base = BaseState::Ready(Base::from_fetch(&self.plan, image, origin));
+                    self.base = BaseState::Ready(Base::from_fetch(image, origin));
+                    if !self.is_complete()
+                        && let BaseState::Ready(base) = &mut self.base
+                    {
+                        base.image.bytes = detach_bytes(&base.image.bytes);
+                    }
                     return Ok(());
                 }
                 Err(error) => error,

@@ -38,4 +38,4 @@ pub(crate) use inbox::{Inbox, Outcome, Waiter, Waiters};
 pub(crate) use limits::refuse_if;
 pub(crate) use load::{Load, Reply, Request};
 pub(crate) use sharing::{Join, JoinPolicy};
-pub(crate) use table::{LoadTable, WaiterKey};
+pub(crate) use table::{LoadAddresses, LoadTable, WaiterKey};

@@ -4,9 +4,12 @@
 //! flight, and is installed if they complete it, but sends nothing more.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Lsn, PageId, Result};
+use porthold_core::{Lsn, PageId, Result, prefetch_line_for_write, prefetch_value};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -22,7 +25,6 @@ use super::plan::LoadPlan;
 use crate::context::CacheContext;
 use crate::hash::hash_to_index;
 use crate::history::History;
-use crate::memory::prefetch_line;
 use crate::metrics::get_stripe_index;
 
 const SLAB_COUNT: usize = 32;
@@ -36,11 +38,48 @@ pub(crate) struct WaiterKey {
     joined_index: Option<usize>,
 }
 
+type Bucket = SmallVec<[(PageId, Tag); 1]>;
+
+/// Where a table keeps its loads, so that a thread can prefetch them before it takes the cache's lock. A
+/// wrong address costs time, not correctness.
+pub(crate) struct LoadAddresses {
+    buckets: usize,
+    /// The first entry of each slab, which moves as the slab grows.
+    slabs: [AtomicUsize; SLAB_COUNT],
+}
+
+impl LoadAddresses {
+    /// Starts loading what starting or ending a load of `page` writes.
+    #[inline]
+    pub(crate) fn prefetch_bucket(&self, page: PageId) {
+        let address = self.buckets + select_bucket(page) * size_of::<Bucket>();
+        prefetch_line_for_write(std::ptr::without_provenance::<Bucket>(address));
+    }
+
+    /// Starts loading what [`LoadTable::handle_reply`] reads.
+    #[inline]
+    pub(crate) fn prefetch_load(&self, tag: Tag) {
+        let (slab_index, key) = locate_entry(tag);
+        let address = self.slabs[slab_index].load(Relaxed) + key * size_of::<Entry>();
+        prefetch_value(std::ptr::without_provenance::<Entry>(address));
+    }
+
+    fn record_entry(&self, entry: &Entry) {
+        let (slab_index, key) = locate_entry(entry.tag);
+        let address = std::ptr::from_ref(entry).addr() - key * size_of::<Entry>();
+        // A store would take the cache line from every reader.
+        if self.slabs[slab_index].load(Relaxed) != address {
+            self.slabs[slab_index].store(address, Relaxed);
+        }
+    }
+}
+
 pub(crate) struct LoadTable {
     /// One for each thread, which so reuses its own cache lines and not those of another's last load.
     slabs: [CachePadded<Slab<Entry>>; SLAB_COUNT],
     /// The newest load of each whole page, which later misses join. A `HashMap` cannot be prefetched.
-    buckets: Vec<SmallVec<[(PageId, Tag); 1]>>,
+    buckets: Vec<Bucket>,
+    pub(crate) addresses: Arc<LoadAddresses>,
     sequence_number: u32,
     pub(crate) limits: LoadLimits,
     pub(crate) congestion: Congestion,
@@ -61,9 +100,13 @@ fn select_bucket(page: PageId) -> usize {
 
 impl LoadTable {
     pub(crate) fn new(shard_count: u32) -> Self {
+        let buckets = vec![Bucket::new(); BUCKET_COUNT];
+        let addresses =
+            LoadAddresses { buckets: buckets.as_ptr().addr(), slabs: Default::default() };
         Self {
             slabs: Default::default(),
-            buckets: vec![SmallVec::new(); BUCKET_COUNT],
+            buckets,
+            addresses: Arc::new(addresses),
             sequence_number: 0,
             limits: LoadLimits::new(shard_count),
             congestion: Congestion::new(),
@@ -72,19 +115,13 @@ impl LoadTable {
         }
     }
 
-    /// Starts loading what [`Self::handle_reply`] reads.
-    pub(crate) fn prefetch_load(&self, tag: Tag) {
-        let (slab_index, key) = locate_entry(tag);
-        if let Some(entry) = self.slabs[slab_index].get(key) {
-            for offset in (0..size_of::<Entry>()).step_by(64) {
-                prefetch_line(std::ptr::from_ref(entry).wrapping_byte_add(offset));
-            }
-        }
-    }
-
-    /// Returns the address that starting or ending a load of `page` reads, to prefetch.
-    pub(crate) fn locate_bucket(&self, page: PageId) -> *const u8 {
-        std::ptr::from_ref(&self.buckets[select_bucket(page)]).cast()
+    /// Starts loading the counters that every load changes. Another core has usually written them last,
+    /// and each would otherwise be a wait of its own.
+    #[inline]
+    pub(crate) fn prefetch_counters(&self) {
+        prefetch_line_for_write(&self.sequence_number);
+        prefetch_line_for_write(&self.congestion);
+        self.limits.prefetch_counters();
     }
 
     pub(crate) fn find_load(&self, page: PageId) -> Option<&Entry> {
@@ -104,7 +141,8 @@ impl LoadTable {
         self.limits.add_cost(entry.get_cost(), -1);
         let old_deadline = entry.load.get_copy_deadline();
         let output = change(entry, &mut self.limits, &mut self.congestion);
-        self.copy_deadlines.replace_deadline(tag, old_deadline, entry.load.get_copy_deadline());
+        let deadline = entry.load.get_copy_deadline();
+        self.copy_deadlines.replace_deadline(tag, &mut entry.deadline_key, old_deadline, deadline);
         self.limits.add_cost(entry.get_cost(), 1);
         Some(output)
     }
@@ -135,12 +173,15 @@ impl LoadTable {
         }
         if !entry.load.plan.is_fragment(context) {
             let bucket = &mut self.buckets[select_bucket(page)];
-            bucket.retain(|it| it.0 != page);
-            bucket.push((page, tag));
+            match bucket.iter_mut().find(|it| it.0 == page) {
+                Some((_, newest_tag)) => *newest_tag = tag,
+                None => bucket.push((page, tag)),
+            }
         }
         self.limits.add_cost(entry.get_cost(), 1);
-        self.copy_deadlines.replace_deadline(tag, None, entry.load.get_copy_deadline());
-        slot.insert(entry);
+        let deadline = entry.load.get_copy_deadline();
+        self.copy_deadlines.replace_deadline(tag, &mut entry.deadline_key, None, deadline);
+        self.addresses.record_entry(slot.insert(entry));
         Ok(WaiterKey { tag, joined_index: None })
     }
 
@@ -163,7 +204,11 @@ impl LoadTable {
             if entry.load.handle_reply(context, history, reply, now)? {
                 entry.collect_requests(context, limits, now, requests)?;
             }
-            Ok(entry.load.take_parts())
+            let parts = entry.load.take_parts();
+            if parts.is_some() {
+                entry.waiters.prefetch_inbox();
+            }
+            Ok(parts)
         });
         result.unwrap_or(Ok(None))
     }
@@ -186,14 +231,21 @@ impl LoadTable {
             return Waiters::default();
         }
         let (slab_index, key) = locate_entry(tag);
-        let entry = self.slabs[slab_index].remove(key);
-        self.copy_deadlines.replace_deadline(tag, entry.load.get_copy_deadline(), None);
+        let entry = &mut self.slabs[slab_index][key];
+        let deadline = entry.load.get_copy_deadline();
+        self.copy_deadlines.replace_deadline(tag, &mut entry.deadline_key, deadline, None);
         self.limits.add_cost(entry.get_cost(), -1);
         let bucket = &mut self.buckets[select_bucket(entry.load.plan.page)];
-        bucket.retain(|it| it.1 != tag);
+        if let Some(index) = bucket.iter().position(|it| it.1 == tag) {
+            bucket.swap_remove(index);
+        }
         // Otherwise every bucket would end up on the heap, which the prefetch does not reach.
-        bucket.shrink_to_fit();
-        entry.waiters
+        if bucket.spilled() {
+            bucket.shrink_to_fit();
+        }
+        let waiters = std::mem::take(&mut entry.waiters);
+        self.slabs[slab_index].remove(key);
+        waiters
     }
 
     /// Adds `waiter` to a load that [`Self::find_load`] has just returned.

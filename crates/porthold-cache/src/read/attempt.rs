@@ -67,7 +67,6 @@ impl Miss {
 pub(super) struct MissStarter<'a> {
     pub(super) context: &'a CacheContext,
     pub(super) state: &'a mut CacheState,
-    pub(super) inbox: &'a Arc<Mutex<Inbox>>,
     pub(super) lsn: Lsn,
     pub(super) options: ReadOptions,
     pub(super) placement: Placement,
@@ -78,11 +77,12 @@ pub(super) struct MissStarter<'a> {
 
 impl MissStarter<'_> {
     /// Reads `miss` into `output` and returns its `page_lsn`, if it is resident after all. Otherwise it
-    /// joins or starts a load, whose outcome reaches the inbox with `miss_index`.
+    /// joins or starts a load, whose outcome reaches `inbox` with `miss_index`.
     pub(super) fn start_miss(
         &mut self,
         miss: &mut Miss,
         miss_index: usize,
+        inbox: Arc<Mutex<Inbox>>,
         output: &mut [u8],
     ) -> Result<Option<Lsn>> {
         let Self { context, lsn, options, now, .. } = *self;
@@ -97,7 +97,7 @@ impl MissStarter<'_> {
         let is_first_attempt = miss.is_first_attempt();
         context.metrics.add(Counter::Misses, usize::from(is_first_attempt));
         let range = offset..offset + length;
-        let mut waiter = Waiter { inbox: self.inbox.clone(), miss_index, lsn, range };
+        let mut waiter = Waiter { inbox, miss_index, lsn, range };
         if let Some(join) = Join::find(&self.state.loads, page, lsn, miss.policy, options, now) {
             context.metrics.add(Counter::SharedMisses, usize::from(is_first_attempt));
             miss.waiter_key = Some(self.state.loads.join_load(context, join.tag, waiter, now)?);

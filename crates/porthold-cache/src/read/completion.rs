@@ -6,15 +6,15 @@
 
 use std::sync::Arc;
 
-use porthold_core::{Lsn, PageImage, Priority, Result};
+use porthold_core::{Lsn, PageImage, Priority, Result, prefetch_line_for_write, prefetch_value};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep_until};
 
+use super::requests::RequestBatch;
 use crate::context::CacheContext;
 use crate::eviction::Placement;
 use crate::frames::ReservedFrame;
 use crate::inner::CacheInner;
-use crate::memory::prefetch_line;
 use crate::metrics::Counter;
 use crate::miss::{LoadParts, Reply, Request, RequestList, Tag, Waiters};
 use crate::source::{CacheEvent, ImageOrigin, LoadedPage};
@@ -28,20 +28,24 @@ type Batch<T> = SmallVec<[T; BATCH_LENGTH]>;
 /// The caller must not hold the lock, because a source may reply at once.
 pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList) {
     let CacheInner { context, sinks, .. } = &**cache;
+    let mut copies = RequestBatch::new();
+    let mut images = RequestBatch::new();
+    let mut records = RequestBatch::new();
     for (tag, request) in requests.drain(..) {
         match request {
             Request::Copy { source, request } => {
-                let sink = sinks.copies[usize::from(source)].clone();
-                context.copy_sources.get(source).source.start_request(request, sink, tag);
+                let sink = &sinks.copies[usize::from(source)];
+                copies.push_request(&*context.copy_sources.get(source).source, sink, tag, request);
             }
             Request::Image { fetch, is_applied } => {
                 context.metrics.add(Counter::Fetches, 1);
                 let sink = if is_applied { &sinks.applied_fetches } else { &sinks.other_fetches };
-                context.sources.request_image(fetch, sink.clone(), tag);
+                let source = context.sources.prepare_images(fetch.request.page);
+                images.push_request(source, sink, tag, fetch);
             }
             Request::Records(request) => {
                 context.metrics.add(Counter::LogReads, 1);
-                context.sources.get_records().start_request(request, sinks.records.clone(), tag);
+                records.push_request(context.sources.get_records(), &sinks.records, tag, request);
             }
             Request::DelayedImage { fetch, is_applied, send_at } => {
                 let cache = cache.clone();
@@ -54,13 +58,19 @@ pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList)
             Request::Completion => handle_batch(cache, &mut smallvec![(tag, Reply::Completion)]),
         }
     }
+    copies.flush();
+    images.flush();
+    records.flush();
 }
 
 pub(super) fn handle_replies(cache: &Arc<CacheInner>, replies: impl Iterator<Item = (Tag, Reply)>) {
     let mut replies = replies.peekable();
     let mut batch = Batch::new();
     while replies.peek().is_some() {
-        batch.extend(replies.by_ref().take(BATCH_LENGTH));
+        for (tag, reply) in replies.by_ref().take(BATCH_LENGTH) {
+            cache.addresses.loads.prefetch_load(tag);
+            batch.push((tag, reply));
+        }
         handle_batch(cache, &mut batch);
     }
 }
@@ -117,7 +127,12 @@ fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
 
     let mut failed_copy_tags = Vec::new();
     if !built_loads.is_empty() {
+        for image in built_loads.iter().filter_map(|load| load.result.as_ref().ok()) {
+            cache.addresses.loads.prefetch_bucket(image.page);
+        }
         let state = &mut *cache.state.lock();
+        state.loads.prefetch_counters();
+        prefetch_value(&state.pool);
         for BuiltLoad { tag, mut result, mut frame, attributes } in built_loads.drain(..) {
             if let Ok(image) = &mut result
                 && image.bytes.len() == context.frames.page_size()
@@ -138,7 +153,9 @@ fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
     for load in &ended_loads {
         load.waiters.deliver_result(&load.result);
     }
-    send_requests(cache, &mut requests);
+    if !requests.is_empty() {
+        send_requests(cache, &mut requests);
+    }
     for tag in failed_copy_tags {
         handle_batch(cache, &mut smallvec![(tag, Reply::CopyBuildFailure)]);
     }
@@ -154,15 +171,14 @@ fn advance_loads(
 ) {
     let context = &cache.context;
     let now = Instant::now();
-    let mut addresses = Batch::new();
-    context.frames.prefetch_headers(replies.iter().filter_map(|(_, reply)| match reply {
-        Reply::Image(Ok(image)) => Some(image.page),
-        Reply::Copy { result: Ok(Some(copy)), .. } => Some(copy.image.page),
-        _ => None,
-    }));
+    let mut ghost_addresses = Batch::new();
+    let pages = replies.iter().filter_map(|(_, reply)| reply.get_page());
+    pages.clone().for_each(|page| cache.addresses.history.prefetch_page(page));
+    context.frames.prefetch_headers(pages);
     let mut guard = cache.state.lock();
     let state = &mut *guard;
-    replies.iter().for_each(|&(tag, _)| state.loads.prefetch_load(tag));
+    state.loads.prefetch_counters();
+    prefetch_value(&state.pool);
     for (tag, reply) in replies.drain(..) {
         match state.loads.handle_reply(context, &state.history, tag, reply, now, requests) {
             Ok(None) => {}
@@ -171,11 +187,7 @@ fn advance_loads(
                 let mut frame = None;
                 if !plan.is_fragment(context) && state.history.is_tail_complete(plan.page, plan.lsn)
                 {
-                    addresses.push([
-                        state.history.locate_records(plan.page),
-                        state.pool.locate_ghost(plan.page),
-                        state.loads.locate_bucket(plan.page),
-                    ]);
+                    ghost_addresses.push(state.pool.locate_ghost(plan.page));
                     frame = state.pool.reserve_frame_for(plan.page, &mut plan.placement);
                 }
                 complete_loads.push(CompleteLoad { tag, parts, frame });
@@ -188,7 +200,7 @@ fn advance_loads(
     }
     drop(guard);
     // A prefetch waits for its TLB miss, so these do not run under the lock.
-    addresses.iter().flatten().copied().for_each(prefetch_line);
+    ghost_addresses.iter().copied().for_each(prefetch_line_for_write);
 }
 
 /// Takes `frame`, which holds `image`, and caches it if it can be brought up to replay's position.

@@ -5,6 +5,7 @@
 //! | `pending` | Waits for the misses of one read |
 //! | `attempt` | Starts or joins a load for one miss |
 //! | `admission` | Refuses a read whole, before it sends anything |
+//! | `requests` | Passes requests to the sources in batches |
 //! | `sinks`, `completion` | Takes the sources' replies in batches, and installs and delivers the images |
 //! | `copy_timer` | Stops waiting for a copy source that is late |
 //! | `prefetch` | Loads pages that no read waits for |
@@ -15,6 +16,7 @@ mod completion;
 mod copy_timer;
 mod pending;
 mod prefetch;
+mod requests;
 mod sinks;
 
 pub(crate) use attempt::Miss;

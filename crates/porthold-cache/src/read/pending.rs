@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use porthold_core::{Error, Lsn, Priority, Result};
+use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::admission::{MAX_CONCURRENT_MISSES, admit_read};
@@ -13,7 +14,6 @@ use super::attempt::{Miss, MissStarter};
 use super::completion::send_requests;
 use crate::eviction::Placement;
 use crate::inner::CacheInner;
-use crate::memory::prefetch_line;
 use crate::metrics::Counter;
 use crate::miss::{Inbox, JoinPolicy, Outcome, RequestList};
 use crate::read_options::ReadOptions;
@@ -226,22 +226,25 @@ impl PendingRead {
         let Self { lsn, options, placement, .. } = *self;
         let context = &self.cache.context;
         let now = Instant::now();
-        let state = &mut *self.cache.state.lock();
-        // Otherwise each miss would wait for memory in turn.
-        for miss in &self.misses[self.started_count..end] {
-            prefetch_line(state.loads.locate_bucket(miss.slice.page));
-            state.history.prefetch_page(miss.slice.page);
+        // Under the lock, each atomic increment would wait for the stores of the miss before.
+        let mut inboxes: SmallVec<[_; MAX_BATCH_MISSES]> = SmallVec::new();
+        for _ in self.started_count..end {
+            inboxes.push(self.inbox.clone());
         }
+        for miss in &self.misses[self.started_count..end] {
+            self.cache.addresses.prefetch_page(miss.slice.page);
+        }
+        let state = &mut *self.cache.state.lock();
+        state.loads.prefetch_counters();
+        self.cache.addresses.history.update_usage(&state.history);
         if self.started_count == 0 {
             admit_read(context, state, &mut self.misses, lsn, options, now)?;
         }
-        let inbox = &self.inbox;
-        let mut starter =
-            MissStarter { context, state, inbox, lsn, options, placement, now, requests };
-        for index in self.started_count..end {
+        let mut starter = MissStarter { context, state, lsn, options, placement, now, requests };
+        for (index, inbox) in (self.started_count..end).zip(inboxes.drain(..)) {
             self.started_count += 1;
             let miss = &mut self.misses[index];
-            match starter.start_miss(miss, index, output) {
+            match starter.start_miss(miss, index, inbox, output) {
                 Ok(Some(page_lsn)) => page_lsns[miss.slice_index] = page_lsn,
                 Ok(None) => self.pending_count += 1,
                 Err(error) => {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use porthold_core::{
-    Error, ImageRequest, ImageSource, LogIndex, Lsn, PageChangesRequest, PageId, PageImage,
-    PageService, RecordSource, Redo, Result, Sink,
+    Error, ImageRequest, ImageSource, LogIndex, Lsn, PageChangesRequest, PageId, PageService,
+    RecordSource, Redo, Result,
 };
 use porthold_routing::{Driver, EndpointSet, Request};
 use tokio::task::JoinSet;
@@ -74,19 +74,16 @@ impl ServiceSources {
         self.log.get_source().unwrap_or(&*self.log_adapter)
     }
 
-    pub(crate) fn request_image(
-        &self,
-        fetch: ImageRequest,
-        sink: Arc<dyn Sink<PageImage>>,
-        tag: u64,
-    ) {
-        let page = fetch.request.page;
-        if self.pages.find_source(page).is_none() {
-            // A request that needs more than this takes no slot of the window.
-            let applied_lsn = self.pages.get_applied_lsn(page).or(Some(Lsn(u64::MAX)));
-            self.find_adapter(page).update(|it, now| it.handle_progress(0, applied_lsn, now));
+    /// As [`Self::find_images`], for a caller that is about to request `page`.
+    pub(crate) fn prepare_images(&self, page: PageId) -> &ImageSource {
+        if let Some(source) = self.pages.find_source(page) {
+            return source;
         }
-        self.find_images(page).start_request(fetch, sink, tag);
+        // A request that needs more than this takes no slot of the window.
+        let applied_lsn = self.pages.get_applied_lsn(page).or(Some(Lsn(u64::MAX)));
+        let adapter = self.find_adapter(page);
+        adapter.update(|it, now| it.handle_progress(0, applied_lsn, now));
+        adapter
     }
 }
 
