@@ -102,7 +102,7 @@ fn names_the_value_in_protocol_errors() {
         ("*1\r\n$99999999999999999999\r\n", "found \"$99999999999\""),
         ("*1\r\n$1\r\nab\r\n", "no CRLF after a string of length=1"),
         ("*1\r\n$2000000\r\n", "request_bytes=2000016 exceeds max_request_bytes=1048576"),
-        ("*300000\r\n", "argument_count=300000 exceeds max_arguments=262154"),
+        ("*300000\r\n", "argument_count=300000 exceeds max_arguments=262156"),
         ("ECHO \"a b\"\r\n", "do not support quotes"),
         ("POST / HTTP/1.1\r\n", "not HTTP"),
         (&long_line, "max_inline_bytes=16384"),

@@ -18,7 +18,7 @@ use crate::acceptor::accept_clients;
 use crate::event_loop::{NewConnection, Selector, run_event_loop};
 use crate::health::{Health, HealthMonitor, watch_isolation};
 use crate::limits::{BufferBudget, Limits};
-use crate::local_readers::{ReaderSocket, accept_readers};
+use crate::local_readers::{PrimaryClient, ReaderSocket, accept_readers};
 use crate::metrics::Counters;
 use crate::peers::membership::Membership;
 
@@ -46,6 +46,7 @@ pub(crate) struct PortState {
     /// `None` for a port that belongs to no cluster.
     membership: Option<Arc<Membership>>,
     local_node: NodeConfig,
+    pub(crate) primary_client: PrimaryClient,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
     pub(crate) waiting_budget: BufferBudget,
@@ -161,6 +162,7 @@ impl ClientPort {
             health,
             membership,
             local_node,
+            primary_client: PrimaryClient::default(),
             credentials: transport.credentials().clone(),
             budget: BufferBudget::for_buffers(&limits),
             waiting_budget: BufferBudget::for_waiting_commands(&limits),

@@ -27,6 +27,8 @@ const MAX_REQUEST_COUNT: usize = 65_536;
 const REPLY_GRACE: Duration = Duration::from_millis(50);
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(160);
+/// After `READONLY`, commits are forwarded for this long before one tries the node itself again.
+const FORWARDING_PERIOD: Duration = Duration::from_secs(1);
 /// A longer timeout could overflow an `Instant`.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -59,6 +61,8 @@ struct Request {
     deadline: Instant,
     expires_at: Instant,
     failure_count: u32,
+    /// Whether the node passes its attempts to the primary.
+    is_forwarded: bool,
 }
 
 pub(crate) struct Channel {
@@ -72,6 +76,8 @@ pub(crate) struct Channel {
     link_failure_count: u32,
     link_error: Option<Error>,
     reconnect_at: Instant,
+    /// Until then, the node is taken to be a replica.
+    forwards_until: Instant,
     /// Set for good once the node is known to have another history.
     divergence: Option<Error>,
     /// By id, which is also the tag of each attempt.
@@ -97,6 +103,7 @@ impl Channel {
             link_failure_count: 0,
             link_error: None,
             reconnect_at: Instant::now(),
+            forwards_until: Instant::now(),
             divergence: None,
             requests: FxHashMap::default(),
             last_id: 0,
@@ -148,6 +155,7 @@ impl Channel {
         let now = Instant::now();
         let timeout = timeout.min(MAX_TIMEOUT);
         let request = Request {
+            is_forwarded: matches!(command, Command::Commit(_)) && now < self.forwards_until,
             command,
             state: State::Unsent { retry_at: now, last_error: None },
             consumer,
@@ -325,7 +333,13 @@ impl Channel {
                     self.complete_request(id, Ok(Outcome::Lsn(Lsn(0))));
                 }
                 Some(link) if link.is_open() => {
-                    request.command.encode_attempt(id, deadline - now, &mut link.output);
+                    let is_forwarded = request.is_forwarded;
+                    request.command.encode_attempt(
+                        id,
+                        deadline - now,
+                        is_forwarded,
+                        &mut link.output,
+                    );
                     request.state = State::Sent;
                     self.statistics.request_count += 1;
                     self.statistics.retry_count += u64::from(request.failure_count > 0);
@@ -371,6 +385,10 @@ impl Channel {
     /// Schedules another attempt of request `id`, or completes it with `error`.
     fn handle_failed_attempt(&mut self, id: u64, error: Error) {
         let Some(request) = self.requests.get_mut(&id) else { return };
+        if matches!(error, Error::ReadOnly { .. }) {
+            request.is_forwarded = true;
+            self.forwards_until = Instant::now() + FORWARDING_PERIOD;
+        }
         let backoff = draw_backoff(request.failure_count);
         let delay = request.command.plan_retry(&error).map(|delay| delay + backoff);
         let retry_at = delay.map(|delay| Instant::now() + delay);

@@ -15,7 +15,8 @@ const MAX_CALL_BYTES: usize = 32 << 20;
 
 impl Reader {
     /// Commits, and returns the LSN once it is durable. Later snapshots of `session` see the commit.
-    /// Until the timeout, it is resent with the same id after a lost connection.
+    /// A replica passes it to the primary. Until the timeout, it is resent with the same id after a
+    /// failover or a lost connection.
     ///
     /// # Errors
     ///
@@ -25,7 +26,6 @@ impl Reader {
     /// | [`Error::Unknown`] | Open. Pass the same `commit` again |
     /// | [`Error::Expired`] | Open, and the id is too old to settle. Read the data |
     /// | [`Error::TooOld`] | Not committed. A restore has lost commits that `session` saw, or an LSN of `commit` |
-    /// | [`Error::ReadOnly`] | Not committed. The node is not the primary |
     /// | Any other | No attempt of this `commit` has committed, or will. It may be passed again |
     pub fn commit(&mut self, session: &Session, commit: &mut Commit) -> Result<Lsn> {
         let request = self.start_commit(session, commit)?;
@@ -123,11 +123,12 @@ impl Reader {
     }
 
     /// Executes any command of the client port that may be tagged, except `PAGE.READ`. It is resent
-    /// after `LOADING` and `OVERLOADED`, but not after a lost connection.
+    /// after `LOADING` and `OVERLOADED`, but not after a lost connection. After `READONLY`, the node
+    /// passes it to the primary.
     ///
     /// # Errors
     ///
-    /// The node's error, such as [`Error::Unauthorized`] or [`Error::ReadOnly`]. [`Error::Unknown`] if
+    /// The node's error, such as [`Error::Unauthorized`]. [`Error::Unknown`] if
     /// the command got no reply, and so may have taken effect.
     pub fn call(&mut self, words: &[&[u8]]) -> Result<Value> {
         let request = self.start_call(words)?;

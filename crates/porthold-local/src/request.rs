@@ -70,13 +70,24 @@ impl Command {
         matches!(self, Self::Commit(_) | Self::Call { is_repeatable: false, .. })
     }
 
-    /// Appends an attempt with `tag`, which the node must answer within `timeout`.
-    pub fn encode_attempt(&mut self, tag: u64, timeout: Duration, output: &mut Vec<u8>) {
+    /// Appends an attempt with `tag`, which the node must answer within `timeout`. With `is_forwarded`,
+    /// the node passes it to the primary.
+    pub fn encode_attempt(
+        &mut self,
+        tag: u64,
+        timeout: Duration,
+        is_forwarded: bool,
+        output: &mut Vec<u8>,
+    ) {
         let timeout_ms = (timeout.min(MAX_ATTEMPT_TIMEOUT).as_micros() as u64).div_ceil(1000);
         let put_header = |output: &mut Vec<u8>, word_count: usize| {
-            output.put_array_header(2 + word_count);
+            output.put_array_header(2 + 2 * usize::from(is_forwarded) + word_count);
             output.put_bulk(b"TAG");
             output.put_bulk_number(tag);
+            if is_forwarded {
+                output.put_bulk(b"PRIMARY");
+                output.put_bulk_number(timeout_ms);
+            }
         };
         match self {
             Self::Attach => {}
@@ -144,8 +155,11 @@ impl Command {
             (_, &Error::Overloaded { retry_after_ms }) => {
                 Some(Duration::from_millis(retry_after_ms.into()))
             }
-            (_, Error::Unavailable(_)) => Some(Duration::ZERO),
-            (Self::Commit(_), Error::Unknown(_)) => Some(Duration::ZERO),
+            // After `ReadOnly`, the next attempt is forwarded.
+            (_, Error::Unavailable(_) | Error::ReadOnly { .. }) => Some(Duration::ZERO),
+            (Self::Commit(_) | Self::Call { is_repeatable: true, .. }, Error::Unknown(_)) => {
+                Some(Duration::ZERO)
+            }
             (Self::Commit(pending), _) => {
                 pending.token = pending.commit.find_unsettled_token(&Err(error.clone()))?;
                 Some(Duration::ZERO)

@@ -76,10 +76,11 @@ impl DescriptorBudget {
             Role::Log => 0,
         };
         // Each pair of computes has a membership connection in each direction.
+        // A compute that forwards commits has one more to each of the others.
         let compute_count = cluster.nodes.iter().filter(|node| node.role.is_compute()).count();
         let watcher_count = if role.is_compute() { compute_count.saturating_sub(1) } else { 0 };
         let reserved_count = FIXED_COUNT
-            + 2 * watcher_count
+            + 3 * watcher_count
             + COUNT_PER_LOG_NODE * log_count
             + if role.is_compute() { RELAY_PARENT_COUNT } else { 0 }
             + COUNT_PER_WORKER * worker_count

@@ -260,7 +260,7 @@ impl Commit {
 }
 
 /// Takes the redirect in `error`, or starts a search if node `node_index` may have been deposed.
-fn follow_primary(shared: &Shared, node_index: usize, error: &Error) {
+pub(super) fn follow_primary(shared: &Shared, node_index: usize, error: &Error) {
     match error {
         Error::ReadOnly { primary } => {
             let mut state = shared.state.lock();

@@ -11,6 +11,7 @@ mod call;
 mod commit;
 mod commit_window;
 mod discovery;
+mod forwarding;
 mod handshake;
 mod heartbeat;
 mod link;

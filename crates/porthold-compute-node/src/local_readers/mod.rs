@@ -5,6 +5,7 @@
 //! the port's parser, admission and limits, and the node keeps no other state for it.
 //! See `journal/design/attached-readers.md`.
 
+mod forwarding;
 mod handshake;
 
 use std::io;
@@ -18,6 +19,7 @@ use porthold_net::{ConnectionTable, Listener};
 use porthold_protocol::resp::attach::AttachAddress;
 use tokio::net::UnixListener;
 
+pub(crate) use self::forwarding::{ForwardedCommand, PrimaryClient};
 use self::handshake::attach_reader;
 use crate::acceptor::{assign_connection, bind_unix_socket};
 use crate::port::PortState;

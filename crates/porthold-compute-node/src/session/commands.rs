@@ -15,6 +15,7 @@ use crate::commit::{check_commit_token, parse_commit};
 use crate::confirmation::Confirmation;
 use crate::control::ControlCommand;
 use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
+use crate::local_readers::ForwardedCommand;
 use crate::metrics::Counter;
 use crate::port::PortState;
 use crate::queue_delay::QUERY_DELAY_FACTOR;
@@ -193,6 +194,19 @@ impl<'a> Session<'a> {
                 port.compute.try_snapshot(Position::Latest)?;
                 port.compute.cache().prefetch(pages);
                 output.put_ok();
+            }
+            b"PRIMARY" => {
+                self.state.handshake.require_access(Access::ReadWrite)?;
+                // The client's batch holds a second copy.
+                let bytes = 2 * request_bytes;
+                if !self.reserve_for_command(bytes, output)?
+                    || !self.reserve_for_wait(bytes, output)?
+                {
+                    return Ok(Admission::Deferred);
+                }
+                let reply =
+                    ForwardedCommand::parse(arguments)?.execute(port, self.get_arrival_time());
+                self.push_command(bytes, reply.map_ok(Outcome::Encoded));
             }
             keyword => {
                 self.state.handshake.require_access(Access::ReadOnly)?;

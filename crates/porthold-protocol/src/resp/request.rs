@@ -7,9 +7,9 @@ use porthold_core::{Error, Result};
 
 /// The most operations in one `TXN.COMMIT`, and the most pages in one `PAGE.PREFETCH`.
 pub const MAX_OPERATIONS: usize = 65_536;
-/// The most arguments in one request: the largest commit's operations, and two each for `TAG`, the
-/// command with its id, `SINCE`, `SESSION` and `TIMEOUT`.
-const MAX_ARGUMENTS: usize = 4 * MAX_OPERATIONS + 10;
+/// The most arguments in one request: the largest commit's operations, and two each for `TAG`, `PRIMARY`,
+/// the command with its id, `SINCE`, `SESSION` and `TIMEOUT`.
+const MAX_ARGUMENTS: usize = 4 * MAX_OPERATIONS + 12;
 /// The longest inline command, and the longest request before authentication.
 pub const MAX_SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// Enough for any length within the limits, and too few to overflow.

@@ -90,8 +90,8 @@ fn reads_commits_and_pins_at_each_position() {
         reader.set_timeout(TIMEOUT);
     }
 
-    let pin = primary.pin(first_lsn, TIMEOUT).unwrap();
-    primary.renew_pin(pin, TIMEOUT).unwrap();
+    let pin = replica.pin(first_lsn, TIMEOUT).unwrap();
+    replica.renew_pin(pin, TIMEOUT).unwrap();
     let pins = primary.call(&[b"SNAPSHOT.LIST"]).unwrap();
     assert!(matches!(&pins, Value::Array(pins) if pins.len() == 1), "{pins:?}");
     primary.unpin(pin).unwrap();
@@ -146,7 +146,7 @@ fn a_token_grants_what_it_does_on_the_client_port() {
     }));
     let attach_with = |file: &str| {
         let path = workspace.locate(&format!("{DATA}/credentials/{file}.token"));
-        try_attach(&workspace, "primary", Some(std::fs::read_to_string(path).unwrap())).unwrap()
+        try_attach(&workspace, "replica-0", Some(std::fs::read_to_string(path).unwrap())).unwrap()
     };
     let session = Session::default();
     let lsn = add_number(&mut attach_with("read-write"), &session, 7, 5).unwrap();
@@ -156,6 +156,7 @@ fn a_token_grants_what_it_does_on_the_client_port() {
         add_number(&mut reader, &session, 7, 1).map(drop),
         reader.pin(lsn, TIMEOUT).map(drop),
         reader.call(&[b"CACHE.CLEAR"]).map(drop),
+        reader.call(&[b"PRIMARY", b"1000", b"SNAPSHOT.UNPIN", b"1"]).map(drop),
         try_attach(&workspace, "primary", Some("0123456789abcdef".into())).map(drop),
         try_attach(&workspace, "primary", Some(String::new())).map(drop),
     ] {
@@ -229,4 +230,40 @@ fn a_commit_is_unknown_only_if_the_node_may_have_received_it() {
     assert_eq!(read_number(&mut reader, &session, 7), Ok(1));
     drop(reader);
     wait_until(|| get_metric(&workspace, "primary", "port_connections") == 0);
+}
+
+#[test]
+fn a_reader_of_a_replica_commits_once_through_failovers() {
+    let workspace = Workspace::start_cluster("--replicas 2");
+    let mut reader = attach(&workspace, "replica-0");
+    let session = Session::default();
+    let result = reader.call(&[b"PRIMARY", b"1000", b"CACHE.CLEAR"]);
+    assert!(matches!(result, Err(Error::Invalid(_))), "{result:?}");
+    let mut largest = Commit::with_id("largest", Some(Lsn(0)));
+    for _ in 0..65_536 {
+        largest = largest.add_i64(PageId(8), 0, 1);
+    }
+    add_number(&mut reader, &session, 8, 1).unwrap();
+    reader.commit(&session, &mut largest).unwrap();
+    assert_eq!(read_number(&mut reader, &session, 8), Ok(65_537));
+
+    std::thread::scope(|scope| {
+        let failovers = scope.spawn(|| {
+            for command in ["promote replica-1", "fault kill replica-1", "promote replica-0"] {
+                let lsn = workspace.get_lsn("replica-0");
+                if command != "promote replica-0" {
+                    wait_until(|| workspace.get_lsn("replica-0") > lsn + 1000);
+                }
+                workspace.run(command);
+            }
+        });
+        for expected in 1.. {
+            let is_last = failovers.is_finished();
+            add_number(&mut reader, &session, 7, 1).unwrap();
+            assert_eq!(read_number(&mut reader, &session, 7), Ok(expected));
+            if is_last {
+                break;
+            }
+        }
+    });
 }
