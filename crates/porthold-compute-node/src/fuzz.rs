@@ -7,6 +7,7 @@ use porthold_protocol::resp::RequestParser;
 use crate::arguments::{Keyword, TypedArguments};
 use crate::commit::parse_commit;
 use crate::control::ControlCommand;
+use crate::local_readers::ForwardedCommand;
 use crate::read::ReadRequest;
 
 const PAGE_COUNT: u64 = 1000;
@@ -39,6 +40,7 @@ pub(crate) fn split_requests(input: &[u8], chunk_length: usize) -> Vec<Result<Ve
                 let name = Keyword::new(name);
                 let _ = ReadRequest::default().parse(arguments.clone(), PAGE_COUNT);
                 let _ = parse_commit(arguments.clone(), PAGE_COUNT, |_| Ok(Deadline::now()));
+                let _ = ForwardedCommand::parse(arguments.clone());
                 let _ = ControlCommand::parse(name.as_bytes(), arguments);
                 start += length;
                 parser.reset();
