@@ -79,7 +79,8 @@ impl CacheBuilder {
         let Self { config, services, copy_sources, observers } = self;
         config.validate()?;
         let copy_sources = CopySourceList::new(copy_sources)?;
-        let pool = FramePool::new(&config)?;
+        let mut pool = FramePool::new(&config)?;
+        pool.policy.copy_filter = copy_sources.create_copy_filter();
         let context =
             CacheContext::new(config, pool.table().clone(), services, copy_sources, observers);
         let state = CacheState::new(&context, pool);

@@ -1,12 +1,23 @@
 //! Reads that serve another cache, and so must not change what this one keeps.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use porthold_core::{Lsn, PageId, PageImage};
+use porthold_core::{Lsn, PageId, PageImage, Priority};
 
 use crate::cache::Cache;
 use crate::frames::{FrameReader, NullRecorder};
 
 impl Cache {
+    /// Returns how long a miss of `page` would now take without a copy source: the average latency of
+    /// recent fetches, and the wait in the services' queues. It takes the cache's lock.
+    pub fn estimate_fetch_time(&self, page: PageId, priority: Priority) -> Duration {
+        let sources = &self.0.context.sources;
+        let image_wait = sources.find_images(page).estimate_wait(priority);
+        let records_wait = sources.get_records().estimate_wait(priority);
+        self.0.state.lock().loads.congestion.get_fetch_latency() + image_wait.max(records_wait)
+    }
+
     /// Returns whether a read of `page` at the readable LSN `lsn` would take the hit path. It copies
     /// nothing, takes no lock, and like [`Self::peek_page`] has no effect.
     pub fn is_hit(&self, page: PageId, lsn: Lsn) -> bool {

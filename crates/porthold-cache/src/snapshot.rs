@@ -175,6 +175,9 @@ impl<'a> Snapshot<'a> {
     /// As [`Self::start_read`], but its misses do not ask the [`CopySource`](crate::CopySource) called
     /// `source_name`. A cache that serves that source's requests then never forwards one.
     ///
+    /// The cache that asks does its own readahead, so this read starts none. A page that it loads at
+    /// [`Priority::Prefetch`] is among the first to be evicted, until it is read again.
+    ///
     /// # Errors
     ///
     /// As [`Self::read_batch`].
@@ -232,7 +235,10 @@ impl<'a> Snapshot<'a> {
                 context.copy_sources.find_candidates(miss.slice.page, excluded_source);
         }
         let pages = misses.iter().map(|miss| miss.slice.page.0);
-        let is_scan = options.priority == Priority::Demand && self.track_misses(pages);
+        let is_scan = match excluded_source {
+            Some(_) => options.priority == Priority::Prefetch,
+            None => options.priority == Priority::Demand && self.track_misses(pages),
+        };
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
         PendingRead::start(self.cache, self.lsn, misses, placement, options, output, page_lsns)
             .map(Some)

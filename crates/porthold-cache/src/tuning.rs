@@ -18,7 +18,10 @@ pub(crate) async fn run_tuner(cache: Weak<CacheInner>) {
         let frame_count = cache.context.frames.get_frame_limit() as usize;
         current.take_if(|(tuned_count, _)| *tuned_count != frame_count);
         if frame_count >= MIN_FRAME_COUNT {
-            let (_, tuner) = current.get_or_insert_with(|| (frame_count, Tuner::new(frame_count)));
+            let (_, tuner) = current.get_or_insert_with(|| {
+                let copy_filter = cache.context.copy_sources.create_copy_filter();
+                (frame_count, Tuner::new(frame_count).with_copy_filter(copy_filter))
+            });
             cache.sample.set_interval(tuner.get_sample_interval());
             cache.sample.drain().for_each(|page| tuner.record_read(page));
             cache.context.metrics.add_estimated_misses(tuner.take_estimated_misses());

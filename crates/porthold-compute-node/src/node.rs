@@ -23,6 +23,7 @@ use crate::control::ControlCommand;
 use crate::health::{HealthMonitor, announce_health};
 use crate::local_readers::ReaderSocket;
 use crate::peers::membership::Membership;
+use crate::peers::reads::{PeerService, create_peer_client};
 use crate::port::NodeOptions;
 use crate::prewarm::Prewarmer;
 use crate::{ClientPort, Limits, connect_relays};
@@ -47,6 +48,8 @@ struct ComputeNode {
     port: ClientPort,
     health: Arc<HealthMonitor>,
     membership: Arc<Membership>,
+    /// Absent if `peer_reads` is off, or the open-file limit leaves them no descriptor.
+    peers: Option<Arc<PeerService>>,
     /// Dropping it aborts them.
     _tasks: JoinSet<()>,
     /// Distinguishes a requested stop of the compute from a failure.
@@ -101,8 +104,13 @@ pub async fn start_node_with(
     config.cache.preallocate = transport.workers().are_pinned();
     let membership = Membership::new(&context);
     configure(&mut config);
+    let peer_client = (transport.descriptor_budget().peer_connections > 0)
+        .then(|| create_peer_client(&context, membership.clone(), log.clone()));
+    config.copy_sources.extend(peer_client.iter().flat_map(|client| client.create_sources()));
     let (relay, relay_service) = connect_relays(cluster, transport, &node.name, log.clone());
     let compute = Compute::start_with_feed(config, log.clone(), relay.clone(), pages.clone())?;
+    let peers =
+        peer_client.map(|client| Arc::new(PeerService::new(&context, compute.clone(), client)));
     let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
     let options = NodeOptions {
@@ -137,6 +145,7 @@ pub async fn start_node_with(
         port,
         health,
         membership,
+        peers,
         _tasks: tasks,
         is_shutting_down: false.into(),
         prewarm,
@@ -155,6 +164,9 @@ impl Node for ComputeNode {
         self.pages.collect_metrics(&mut metrics);
         self.port.collect_metrics(&mut metrics);
         self.membership.collect_metrics(&mut metrics);
+        if let Some(peers) = &self.peers {
+            peers.collect_metrics(&mut metrics);
+        }
         if let Some((prewarmer, _)) = &self.prewarm {
             prewarmer.collect_metrics(&mut metrics);
         }
@@ -192,7 +204,9 @@ impl Node for ComputeNode {
     }
 
     fn list_peer_services(&self) -> Vec<FramedService> {
-        vec![self.relay_service.clone(), self.membership.create_service()]
+        let mut services = vec![self.relay_service.clone(), self.membership.create_service()];
+        services.extend(self.peers.iter().map(PeerService::create_service));
+        services
     }
 
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{serde_duration, serde_size};
 
@@ -37,6 +38,10 @@ pub struct Settings {
     pub prewarm: bool,
     /// Whether sequential scans, and extents with many random misses, are read ahead.
     pub readahead: bool,
+    /// Whether a replica asks a page's owner among the replicas before the page service.
+    // Left out while it has its default, so that nodes of 0.4.0 can read the file.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub peer_reads: bool,
     /// The last-written structure.
     pub last_written: LastWritten,
     /// Whether the log service answers per-page reads.
@@ -75,6 +80,7 @@ impl Default for Settings {
             warm_restart: true,
             prewarm: true,
             readahead: true,
+            peer_reads: true,
             last_written: LastWritten::default(),
             log_page_reads: true,
             max_staleness: Duration::from_secs(5),
@@ -86,12 +92,35 @@ impl Default for Settings {
     }
 }
 
-/// A delay drawn uniformly between two bounds, written as `["1ms", "5ms"]`.
+/// A delay drawn uniformly between two bounds, written as `["1ms", "5ms"]`, or a fixed one, as `"300us"`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct DelayRange(
     #[serde(with = "serde_duration")] pub Duration,
     #[serde(with = "serde_duration")] pub Duration,
 );
+
+impl DelayRange {
+    fn is_zero(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Serialize for DelayRange {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for DelayRange {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bounds = match toml::Value::deserialize(deserializer)? {
+            delay @ toml::Value::String(_) => vec![delay.clone(), delay].into(),
+            bounds => bounds,
+        };
+        Self::deserialize(bounds).map_err(|error| D::Error::custom(error.message()))
+    }
+}
 
 /// Delays and capacities that the services impose on themselves. The default is none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -109,4 +138,7 @@ pub struct Injection {
     pub log_read_delay: Option<DelayRange>,
     /// Per-page reads a second, for the whole log service.
     pub log_read_rate_limit: Option<u64>,
+    /// Added to each peer read.
+    #[serde(skip_serializing_if = "DelayRange::is_zero")]
+    pub peer_delay: DelayRange,
 }

@@ -145,6 +145,7 @@ fn check_injection(injection: &Injection) -> Check {
         ("log_append_delay", injection.log_append_delay),
         ("log_stream_delay", injection.log_stream_delay),
         ("log_read_delay", injection.log_read_delay.unwrap_or_default()),
+        ("peer_delay", injection.peer_delay),
     ] {
         require!(low <= high, "{name} has lower bound {low:?} above upper bound {high:?}");
         require!(high <= MAX_DURATION, "{name}={high:?} exceeds {MAX_DURATION:?}");

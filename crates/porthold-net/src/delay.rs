@@ -22,6 +22,7 @@ const TICK_NANOS: u64 = 400_000;
 pub struct Delay {
     min_nanos: u64,
     max_nanos: u64,
+    tick_nanos: u64,
     origin: Instant,
     statistics: Arc<Mutex<Statistics>>,
 }
@@ -40,12 +41,18 @@ impl Delay {
         Self {
             min_nanos: range.0.as_nanos() as u64,
             max_nanos: range.1.max(range.0).as_nanos() as u64,
+            tick_nanos: TICK_NANOS,
             origin: Instant::now(),
             statistics: Arc::new(Mutex::new(Statistics {
                 delivered_micros: create_histogram(),
                 overshoot_micros: create_histogram(),
             })),
         }
+    }
+
+    /// As [`Self::new`], for delays that are too short to be rounded to a tick.
+    pub fn without_rounding(range: DelayRange) -> Self {
+        Self { tick_nanos: 1, ..Self::new(range) }
     }
 
     /// Returns whether every delay is zero.
@@ -110,8 +117,8 @@ impl Delay {
             return now_nanos;
         }
         let drawn = rand::rng().random_range(self.min_nanos..=self.max_nanos);
-        let earliest = now_nanos + drawn.saturating_sub(TICK_NANOS / 2).max(self.min_nanos);
-        earliest.next_multiple_of(TICK_NANOS)
+        let earliest = now_nanos + drawn.saturating_sub(self.tick_nanos / 2).max(self.min_nanos);
+        earliest.next_multiple_of(self.tick_nanos)
     }
 }
 

@@ -25,6 +25,11 @@ const COUNT_PER_READ_CONNECTION: usize = 2;
 const MIN_SHARED_COUNT: usize = 64;
 const MIN_ADMIN_CONNECTIONS: usize = 16;
 const MAX_ADMIN_CONNECTIONS: usize = 1024;
+/// Peer reads take nothing from a client port of this size. Of the descriptors above it, they take one in
+/// `PEER_SHARE_DIVISOR` for each direction.
+const MIN_PORT_CONNECTIONS_WITH_PEERS: usize = 512;
+const PEER_SHARE_DIVISOR: usize = 16;
+const MAX_PEER_CONNECTIONS: usize = 1024;
 /// Bounds the memory of unfinished handshakes under a very high limit.
 const MAX_PORT_CONNECTIONS: usize = 32_768;
 /// Keeps a persistent lack of descriptors from consuming a core.
@@ -37,6 +42,8 @@ pub struct DescriptorBudget {
     pub port_connections: usize,
     /// The most open connections on the admin port.
     pub admin_connections: usize,
+    /// The most connections for peer reads in each direction. The accepted ones are part of `admin_connections`.
+    pub peer_connections: usize,
     /// The most data files, such as log segments, that stay open.
     pub data_files: usize,
 }
@@ -96,6 +103,13 @@ impl DescriptorBudget {
         let count_per_connection = if role.is_compute() { 1 } else { COUNT_PER_READ_CONNECTION };
         let mut budget = Self::divide(limit - reserved_count, role, count_per_connection);
         budget.admin_connections += watcher_count;
+        if role.is_compute() && cluster.settings.peer_reads {
+            let spare_count =
+                budget.port_connections.saturating_sub(MIN_PORT_CONNECTIONS_WITH_PEERS);
+            budget.peer_connections = (spare_count / PEER_SHARE_DIVISOR).min(MAX_PEER_CONNECTIONS);
+            budget.port_connections -= 2 * budget.peer_connections;
+            budget.admin_connections += budget.peer_connections;
+        }
         Ok(budget)
     }
 
@@ -109,7 +123,7 @@ impl DescriptorBudget {
             (shared_count / 16).clamp(MIN_ADMIN_CONNECTIONS, MAX_ADMIN_CONNECTIONS);
         let port_count = shared_count - data_files - admin_connections;
         let port_connections = (port_count / count_per_connection).min(MAX_PORT_CONNECTIONS);
-        Self { port_connections, admin_connections, data_files }
+        Self { port_connections, admin_connections, peer_connections: 0, data_files }
     }
 }
 
@@ -155,10 +169,16 @@ mod tests {
         for (role, connection_count) in [(Role::Replica, 35), (Role::Page, 1), (Role::Log, 0)] {
             for limit in (0..5000).chain([1 << 20, usize::MAX]) {
                 match DescriptorBudget::for_limit(limit, &cluster, role, 8) {
-                    Ok(DescriptorBudget { port_connections, admin_connections, data_files }) => {
+                    Ok(DescriptorBudget {
+                        port_connections,
+                        admin_connections,
+                        peer_connections,
+                        data_files,
+                    }) => {
                         // A service's connection has a timer as well as a socket.
                         let port_count = port_connections * if role.is_compute() { 1 } else { 2 };
-                        let shared_count = port_count + admin_connections + data_files;
+                        let shared_count =
+                            port_count + admin_connections + peer_connections + data_files;
                         let fixed_count =
                             FIXED_COUNT + 8 * COUNT_PER_WORKER + 3 * COUNT_PER_LOG_NODE;
                         assert!(shared_count + 2 * connection_count + fixed_count <= limit);

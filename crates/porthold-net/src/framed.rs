@@ -36,6 +36,8 @@ pub enum FramedServiceId {
     PageReads = 1,
     /// The log's records, from a compute that relays them.
     Relay = 2,
+    /// Reads of pages from another replica's cache.
+    PeerReads = 3,
     /// A compute's announcements of whether it owns pages, to another compute.
     Membership = 4,
 }

@@ -106,7 +106,11 @@ impl PeerStream {
 
     /// Makes the calling thread's runtime the one that polls the socket. If that fails, the previous
     /// one still does, which only costs wake-ups.
-    pub(crate) fn move_to_current_runtime(&mut self) -> io::Result<()> {
+    ///
+    /// # Errors
+    ///
+    /// The operating system's error if it refuses a descriptor.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         self.stream.get_socket_mut().move_to_current_runtime()
     }
 

@@ -5,6 +5,7 @@ mod call_error;
 pub mod frame;
 pub mod log_codec;
 pub mod page_reads;
+pub mod peer_reads;
 pub mod relay;
 pub mod resp;
 pub mod version;

@@ -123,6 +123,9 @@ struct InjectionArguments {
     /// Limit the log service to N per-page reads a second
     #[arg(long, value_name = "N")]
     log_read_rate_limit: Option<u64>,
+    /// Delay each read from another replica's cache
+    #[arg(long, value_name = "DELAY", value_parser = parse_delay)]
+    peer_delay: Option<DelayRange>,
 }
 
 fn parse_delay(text: &str) -> Result<DelayRange, String> {
@@ -174,6 +177,7 @@ impl SpecArguments {
         injection.log_read_delay = options.log_read_delay.or(injection.log_read_delay);
         injection.log_read_rate_limit =
             options.log_read_rate_limit.or(injection.log_read_rate_limit);
+        injection.peer_delay = options.peer_delay.unwrap_or(injection.peer_delay);
         Ok(())
     }
 }

@@ -18,6 +18,7 @@ mod memory {
     pub fn prefetch_line<T>(_: *const T) {}
 }
 
+mod fleet;
 mod policies;
 mod traces;
 
@@ -26,6 +27,9 @@ use rayon::prelude::*;
 const CAPACITIES: [usize; 3] = [5_000, 20_000, 100_000];
 
 fn main() {
+    if std::env::args().nth(1).as_deref() == Some("fleet") {
+        return fleet::print_table();
+    }
     let names = policies::POLICIES.map(|(name, _)| name);
     println!("| Trace | Pages | LRU miss ratio | {} |", names.join(" | "));
     println!("|---|---|---|{}", "---|".repeat(names.len()));

@@ -10,5 +10,5 @@ mod policy;
 pub(crate) mod shadow;
 mod tuner;
 
-pub(crate) use policy::{EvictionPolicy, FrameUsage, Placement};
+pub(crate) use policy::{CopyFilter, EvictionPolicy, FrameUsage, Placement};
 pub(crate) use tuner::{SIZE_FACTORS, Tuner};

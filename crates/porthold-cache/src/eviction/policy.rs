@@ -3,8 +3,12 @@
 //! Time is counted in ticks, each a fixed share of the capacity in insertions. A hit writes its
 //! frame at most once a tick, and never if nothing misses. Frames are filed by frequency and tick,
 //! and refiled only when they come up for eviction.
+//!
+//! A **copy** is a page that a copy source keeps too, so that a miss of it is cheap. Copies age faster than
+//! other pages. The two kinds thus share the frames by demand, with no fixed partition.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use porthold_core::PageId;
 
@@ -20,11 +24,21 @@ const MIN_AGE_TICKS: i64 = 4;
 const BONUS_TICKS: [[i64; FREQUENCY_COUNT]; 3] =
     [[i64::MIN, 0, 0, 0, 0], [i64::MIN, 0, 48, 64, 96], [i64::MIN, 0, 192, 384, 768]];
 pub(super) const WEIGHT_COUNT: usize = BONUS_TICKS.len();
+/// How many times faster a copy ages. See `journal/design/peer-reads.md`.
+const COPY_AGE_FACTOR: i64 = 32;
+/// Multiplies every bonus while the cache has copies, whose misses make the ticks pass faster.
+const COPY_BONUS_FACTOR: i64 = 4;
+/// A class is a frequency, plus this for a copy.
+const FIRST_COPY_CLASS: usize = FREQUENCY_COUNT;
+const CLASS_COUNT: usize = 2 * FREQUENCY_COUNT;
 /// Bounds the frames refiled for one eviction, and so the time under the cache's lock.
 const MAX_REFILE_COUNT: usize = 512;
 /// The entries that each removal visits while a quarter of the frames have an obsolete one.
 const COMPACTION_STEPS: usize = 16;
 const GHOST_FREQUENCY_MASK: u32 = 7;
+
+/// Returns whether a page is a copy. Its result may change while the page is resident.
+pub(crate) type CopyFilter = Arc<dyn Fn(PageId) -> bool + Send + Sync>;
 
 /// How a loaded page enters the cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,15 +69,15 @@ struct Entry {
 /// The queue that is being cleared of obsolete entries.
 #[derive(Clone, Copy, Default)]
 struct Cursor {
-    frequency: usize,
+    class: usize,
     tick: i64,
     remaining_count: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct EvictionPolicy {
-    /// By frequency, then by tick. No queue is empty.
-    queues: [BTreeMap<i64, VecDeque<Entry>>; FREQUENCY_COUNT],
+    /// By class, then by tick. No queue is empty.
+    queues: [BTreeMap<i64, VecDeque<Entry>>; CLASS_COUNT],
     /// By frame, how many times it has been removed.
     removal_counts: Vec<u32>,
     obsolete_count: usize,
@@ -74,6 +88,7 @@ pub(crate) struct EvictionPolicy {
     tick_length: usize,
     insertions_in_tick: usize,
     pub(crate) weight: usize,
+    pub(crate) copy_filter: Option<CopyFilter>,
 }
 
 impl EvictionPolicy {
@@ -87,6 +102,10 @@ impl EvictionPolicy {
     /// Returns the tick that reads record.
     pub(crate) fn get_tick(&self) -> u16 {
         self.tick as u16
+    }
+
+    pub(super) fn is_copy(&self, page: PageId) -> bool {
+        self.copy_filter.as_ref().is_some_and(|filter| filter(page))
     }
 
     pub(crate) fn locate_ghost(&self, page: PageId) -> *const u8 {
@@ -111,26 +130,30 @@ impl EvictionPolicy {
             let frequency = (std::mem::take(ghost) & GHOST_FREQUENCY_MASK) as u8;
             usage = Usage { frequency, ..usage }.add_read(usage.tick);
         }
-        self.track(frame, usage);
+        self.file_frame(frame, self.locate_queue(usage, self.is_copy(page)));
         usage
     }
 
-    /// Tracks a frame that has the given `usage`.
+    /// Tracks a frame that has the given `usage`. A copy is recognized when it comes up for eviction.
     pub(crate) fn track(&mut self, frame: FrameId, usage: Usage) {
+        self.file_frame(frame, self.locate_queue(usage, false));
+    }
+
+    fn file_frame(&mut self, frame: FrameId, (class, tick): (usize, i64)) {
         let index = frame.0 as usize;
         if index >= self.removal_counts.len() {
             self.removal_counts.resize(index + 1, 0);
         }
-        let (frequency, tick) = self.locate_queue(usage);
-        self.queues[frequency]
+        self.queues[class]
             .entry(tick)
             .or_default()
             .push_back(Entry { frame, removal_count: self.removal_counts[index] });
     }
 
-    fn locate_queue(&self, usage: Usage) -> (usize, i64) {
+    fn locate_queue(&self, usage: Usage, is_copy: bool) -> (usize, i64) {
         let age = self.get_tick().wrapping_sub(usage.tick);
-        (usize::from(usage.frequency).min(FREQUENCY_COUNT - 1), self.tick - i64::from(age))
+        let frequency = usize::from(usage.frequency).min(FREQUENCY_COUNT - 1);
+        (frequency + if is_copy { FIRST_COPY_CLASS } else { 0 }, self.tick - i64::from(age))
     }
 
     /// Stops tracking a frame.
@@ -146,14 +169,14 @@ impl EvictionPolicy {
     /// Drops the next entry if it is obsolete, and otherwise moves it to the back of its queue. Once
     /// each entry of a queue has been visited, the queue is in its original order.
     fn compact_entry(&mut self) {
-        let Cursor { frequency, tick, remaining_count } = self.cursor;
-        let queues = &mut self.queues[frequency];
+        let Cursor { class, tick, remaining_count } = self.cursor;
+        let queues = &mut self.queues[class];
         let Some(queue) = queues.get_mut(&tick).filter(|_| remaining_count > 0) else {
             self.cursor = match queues.range(tick + 1..).next() {
-                Some((&tick, queue)) => Cursor { frequency, tick, remaining_count: queue.len() },
+                Some((&tick, queue)) => Cursor { class, tick, remaining_count: queue.len() },
                 None => {
-                    let frequency = (frequency + 1) % FREQUENCY_COUNT;
-                    Cursor { frequency, tick: i64::MIN, remaining_count: 0 }
+                    let class = (class + 1) % CLASS_COUNT;
+                    Cursor { class, tick: i64::MIN, remaining_count: 0 }
                 }
             };
             return;
@@ -170,24 +193,31 @@ impl EvictionPolicy {
         }
     }
 
-    /// Returns the frequency and tick of the queue to evict from.
+    /// Returns the class and tick of the queue to evict from.
     fn choose_queue(&self, is_out_of_time: bool) -> Option<(usize, i64)> {
         // After a long run of pages that were read again, the newest page is the least proven.
-        if let Some((&tick, _)) =
-            self.queues[Placement::Ordinary as usize].last_key_value().filter(|_| is_out_of_time)
-        {
-            return Some((Placement::Ordinary as usize, tick));
+        if is_out_of_time {
+            for class in [FIRST_COPY_CLASS, 0].map(|first| first + Placement::Ordinary as usize) {
+                if let Some((&tick, _)) = self.queues[class].last_key_value() {
+                    return Some((class, tick));
+                }
+            }
         }
+        let has_copies = self.queues[FIRST_COPY_CLASS..].iter().any(|queues| !queues.is_empty());
+        let bonus_factor = if has_copies { COPY_BONUS_FACTOR } else { 1 };
         // A loop, because `min_by_key` copies its accumulator in a way that stalls store forwarding.
         let mut best_rank = (true, i64::MAX);
         let mut choice = None;
-        for (frequency, queues) in self.queues.iter().enumerate() {
+        for (class, queues) in self.queues.iter().enumerate() {
             let Some((&tick, _)) = queues.first_key_value() else { continue };
-            let is_new = self.tick - tick < MIN_AGE_TICKS;
-            let rank = (is_new, tick.saturating_add(BONUS_TICKS[self.weight][frequency]));
+            let age = self.tick - tick;
+            let age_factor = if class >= FIRST_COPY_CLASS { COPY_AGE_FACTOR } else { 1 };
+            let bonus =
+                BONUS_TICKS[self.weight][class % FREQUENCY_COUNT].saturating_mul(bonus_factor);
+            let rank = (age < MIN_AGE_TICKS, bonus.saturating_sub(age * age_factor));
             if rank < best_rank {
                 best_rank = rank;
-                choice = Some((frequency, tick));
+                choice = Some((class, tick));
             }
         }
         choice
@@ -196,8 +226,7 @@ impl EvictionPolicy {
     /// Returns the frames that [`Self::evict`] is likely to examine next, and starts loading their
     /// removal counts.
     pub(crate) fn predict_victims(&self) -> impl Iterator<Item = FrameId> {
-        let queue =
-            self.choose_queue(false).map(|(frequency, tick)| &self.queues[frequency][&tick]);
+        let queue = self.choose_queue(false).map(|(class, tick)| &self.queues[class][&tick]);
         let frames = queue.into_iter().flatten().map(|entry| entry.frame);
         frames.inspect(|&frame| self.prefetch_removal_count(frame))
     }
@@ -211,24 +240,25 @@ impl EvictionPolicy {
         let mut refile_count = 0;
         loop {
             let is_out_of_time = refile_count >= MAX_REFILE_COUNT;
-            let (frequency, tick) = self.choose_queue(is_out_of_time)?;
-            let queue = self.queues[frequency].get_mut(&tick)?;
+            let (class, tick) = self.choose_queue(is_out_of_time)?;
+            let queue = self.queues[class].get_mut(&tick)?;
             let entry = if is_out_of_time { queue.pop_back() } else { queue.pop_front() }?;
             if queue.is_empty() {
-                self.queues[frequency].remove(&tick);
+                self.queues[class].remove(&tick);
             }
             if self.removal_counts[entry.frame.0 as usize] != entry.removal_count {
                 self.obsolete_count -= 1;
                 continue;
             }
-            let usage = frames.get_usage(entry.frame);
-            if !is_out_of_time && self.locate_queue(usage) != (frequency, tick) {
-                self.track(entry.frame, usage);
+            let page = frames.get_page(entry.frame);
+            let location = self.locate_queue(frames.get_usage(entry.frame), self.is_copy(page));
+            if !is_out_of_time && location != (class, tick) {
+                self.file_frame(entry.frame, location);
                 refile_count += 1;
                 continue;
             }
-            let (ghost, fingerprint) = self.get_ghost(frames.get_page(entry.frame));
-            *ghost = fingerprint | frequency.min(2) as u32;
+            let (ghost, fingerprint) = self.get_ghost(page);
+            *ghost = fingerprint | (class % FREQUENCY_COUNT).min(2) as u32;
             return Some(entry.frame);
         }
     }

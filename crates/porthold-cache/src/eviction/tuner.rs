@@ -2,7 +2,7 @@
 
 use porthold_core::PageId;
 
-use super::policy::WEIGHT_COUNT;
+use super::policy::{CopyFilter, WEIGHT_COUNT};
 use super::shadow::ShadowCache;
 
 /// Sizes, relative to the cache's, whose misses are estimated.
@@ -14,6 +14,8 @@ const MIN_SAMPLE_INTERVAL: usize = 16;
 const MEMORY_TURNOVERS: f64 = 8.0;
 /// A weight must save this share of the misses to be chosen over a lower one.
 const MIN_GAIN: f64 = 0.015;
+/// The time that a miss of a copy takes, relative to any other.
+const COPY_MISS_COST: f64 = 0.125;
 
 pub(crate) struct Tuner {
     sample_interval: usize,
@@ -38,6 +40,15 @@ impl Tuner {
             resized: SIZE_FACTORS
                 .map(|factor| (ShadowCache::new((capacity as f64 * factor) as usize, 0), 0)),
         }
+    }
+
+    /// Makes the shadows evict as a cache with `copy_filter` does.
+    pub(crate) fn with_copy_filter(mut self, copy_filter: Option<CopyFilter>) -> Self {
+        let candidates = self.candidates.iter_mut().map(|(shadow, _)| shadow);
+        for shadow in candidates.chain(self.resized.iter_mut().map(|(shadow, _)| shadow)) {
+            shadow.policy.copy_filter = copy_filter.clone();
+        }
+        self
     }
 
     /// Returns the power of two of which one page is in the sample.
@@ -65,8 +76,10 @@ impl Tuner {
         }
         let is_hit = self.candidates.each_mut().map(|(shadow, _)| shadow.read_page(page));
         if is_hit.contains(&false) {
+            let is_copy = self.candidates[0].0.policy.is_copy(page);
+            let miss_cost = if is_copy { COPY_MISS_COST } else { 1.0 };
             for ((_, score), is_hit) in self.candidates.iter_mut().zip(is_hit) {
-                *score = *score * self.decay + f64::from(!is_hit);
+                *score = *score * self.decay + miss_cost * f64::from(!is_hit);
             }
             let get_cost =
                 |weight: usize| self.candidates[weight].1 * (1.0 + MIN_GAIN * weight as f64);

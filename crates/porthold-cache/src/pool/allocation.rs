@@ -35,7 +35,7 @@ const MAX_VICTIM_COUNT: u32 = 16;
 /// policy), `free`, `retired`, a [`ReservedFrame`], or, at or above `frame_limit`, none.
 pub(crate) struct FramePool {
     pub(crate) writer: FrameWriter,
-    pub(super) policy: EvictionPolicy,
+    pub(crate) policy: EvictionPolicy,
     free: Vec<FrameId>,
     /// Unlinked frames that a guard may still borrow.
     pub(super) retired: VecDeque<FrameId>,

@@ -10,6 +10,7 @@ use crossbeam_utils::CachePadded;
 use porthold_core::{Error, PageId, Result};
 
 use super::copy::CopySource;
+use crate::eviction::CopyFilter;
 
 const MAX_SOURCE_COUNT: usize = u8::BITS as usize;
 
@@ -118,6 +119,15 @@ impl CopySourceList {
             }
         }
         candidates
+    }
+
+    /// Returns the filter of the pages that a source keeps, unless there is no source.
+    pub(crate) fn create_copy_filter(&self) -> Option<CopyFilter> {
+        if self.is_empty() {
+            return None;
+        }
+        let sources = Vec::from_iter(self.0.iter().map(|listed| listed.source.clone()));
+        Some(Arc::new(move |page| sources.iter().any(|source| source.keeps_page(page))))
     }
 
     pub(crate) fn count_outcome(&self, index: SourceIndex, outcome: CopyOutcome) {

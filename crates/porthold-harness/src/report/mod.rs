@@ -62,6 +62,7 @@ pub struct Report {
     pub cpu: Cpu,
     /// Missing if no delay was injected.
     pub fetch_delay: Option<FetchDelay>,
+    pub peer_delay: Option<FetchDelay>,
     /// Missing unless every query has the same number of dependent misses.
     pub overhead: Option<Overhead>,
     /// By role.
@@ -130,7 +131,10 @@ pub struct Commits {
 #[derive(Debug, Serialize)]
 pub struct Cache {
     pub miss_ratio: f64,
+    /// The replicas' fetches from the page service, for themselves and for their peers.
     pub fetches_per_query: f64,
+    /// The pages that replicas asked each other for, whatever the outcome.
+    pub peer_reads_per_query: f64,
     /// The share of the replicas' fetches that were also sent to a second page node.
     pub hedged_share: f64,
     pub max_rss_bytes: u64,

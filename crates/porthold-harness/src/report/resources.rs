@@ -38,7 +38,7 @@ pub struct Cpu {
     pub page_us_per_fetch: f64,
 }
 
-/// The injected delay of fetches as it was delivered: the lowest p1 and p50 and the highest p99 of
+/// The injected delay of fetches or peer reads as it was delivered: the lowest p1 and p50 and the highest p99 of
 /// any page node.
 #[derive(Debug, Serialize)]
 pub struct FetchDelay {
@@ -62,9 +62,9 @@ pub fn summarize_cpu(observations: &Observations, query_count: u64) -> Cpu {
     }
 }
 
-pub fn summarize_fetch_delay(metrics: &Metrics) -> Option<FetchDelay> {
+pub fn summarize_delay(metrics: &Metrics, prefix: &str) -> Option<FetchDelay> {
     let list_delays_ms = |quantile: &str| {
-        let name = format!("fetches_delay_{quantile}_seconds");
+        let name = format!("{prefix}_delay_{quantile}_seconds");
         let values = metrics.nodes.values().filter_map(move |node| node.gauges.get(&name));
         values.map(|seconds| seconds * 1e3).filter(|&delay_ms| delay_ms > 0.0)
     };

@@ -6,9 +6,7 @@ use porthold_config::{ClusterConfig, Role};
 
 use super::growth::summarize_growth;
 use super::overhead::{QueryProfile, compute_overhead};
-use super::resources::{
-    summarize_cpu, summarize_fetch_delay, summarize_machine, summarize_network,
-};
+use super::resources::{summarize_cpu, summarize_delay, summarize_machine, summarize_network};
 use super::stalls::find_stalls;
 use super::{
     Cache, Commits, Generator, Interval, Queries, ReplicaLoad, Report, Restart, RunResults, Second,
@@ -57,7 +55,8 @@ impl Report {
             p50_ms: queries.p50_ms,
             p99_ms: queries.p99_ms,
         };
-        let fetch_delay = summarize_fetch_delay(&observations.metrics);
+        let fetch_delay = summarize_delay(&observations.metrics, "fetches");
+        let peer_delay = summarize_delay(&observations.metrics, "peer");
         let overhead = (fetch_delay.as_ref()).and_then(|delay| {
             compute_overhead(profile, scenario.cluster.fetch_delay, delay.p50_ms)
         });
@@ -82,6 +81,7 @@ impl Report {
                     get_cache_counter("cache_fetches_total"),
                     queries.measured.scheduled as f64,
                 ),
+                peer_reads_per_query: get_query_mean("peer_reads_total"),
                 hedged_share: compute_ratio(
                     get_cache_counter("page_client_hedges_total"),
                     get_cache_counter("page_client_requests_total"),
@@ -91,6 +91,7 @@ impl Report {
             replica_load: summarize_replica_load(&observations.metrics),
             cpu: summarize_cpu(&observations, queries.measured.scheduled),
             fetch_delay,
+            peer_delay,
             overhead,
             network: summarize_network(&observations.metrics, measured_s),
             machine: summarize_machine(&observations.metrics, measured_s),

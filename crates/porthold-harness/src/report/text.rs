@@ -19,7 +19,9 @@ const MAX_LIST_ROWS: usize = 8;
 /// The text of a shorter run leaves out growth and the trend of latency.
 const MIN_TREND_SECONDS: f64 = 120.0;
 /// What served a miss, and the counter of those that it served.
-const MISS_SOURCES: [(&str, &str); 5] = [
+const MISS_SOURCES: [(&str, &str); 7] = [
+    ("peer", "cache_copy_reads_total{source=\"peer\",outcome=\"used\"}"),
+    ("previous owner", "cache_copy_reads_total{source=\"previous_owner\",outcome=\"used\"}"),
     ("one fetch", "cache_fetch_loads_total"),
     ("local tail", "cache_tail_loads_total"),
     ("log service", "cache_log_loads_total"),
@@ -138,6 +140,15 @@ impl Report {
             );
         }
         write_row(formatter, "fetches", text)?;
+        if cache.peer_reads_per_query > 0.0 {
+            let mut text = format!("{:.3} a query", cache.peer_reads_per_query);
+            if let Some(FetchDelay { p1_ms, p50_ms, p99_ms }) = self.peer_delay {
+                text += &format!(
+                    "; injected delay as delivered: p1 {p1_ms:.3} ms, p50 {p50_ms:.3} ms, p99 {p99_ms:.3} ms"
+                );
+            }
+            write_row(formatter, "peer reads", text)?;
+        }
         if let Some(Overhead { round_trip_count, p50_us, p99_us }) = self.overhead {
             let text = format!(
                 "each of a query's {round_trip_count:.0} steps and misses adds {p50_us:.0} us at p50, \

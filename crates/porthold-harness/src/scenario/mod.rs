@@ -69,6 +69,7 @@ pub struct ClusterSection {
     pub warm_restart: Option<bool>,
     pub prewarm: Option<bool>,
     pub readahead: Option<bool>,
+    pub peer_reads: Option<bool>,
     #[serde(with = "serde_duration")]
     pub max_staleness: Option<Duration>,
     #[serde(with = "serde_duration")]
@@ -81,6 +82,7 @@ pub struct ClusterSection {
     pub log_stream_delay: DelayRange,
     pub log_read_delay: Option<DelayRange>,
     pub log_read_rate_limit: Option<u64>,
+    pub peer_delay: DelayRange,
 }
 
 impl ClusterSection {
@@ -371,6 +373,7 @@ impl Scenario {
                 warm_restart: section.warm_restart.unwrap_or(settings.warm_restart),
                 prewarm: section.prewarm.unwrap_or(settings.prewarm),
                 readahead: section.readahead.unwrap_or(settings.readahead),
+                peer_reads: section.peer_reads.unwrap_or(settings.peer_reads),
                 max_staleness: section.max_staleness.unwrap_or(settings.max_staleness),
                 retention: section.retention.unwrap_or(settings.retention),
                 log_retention: section.log_retention.unwrap_or(settings.log_retention),
@@ -383,6 +386,7 @@ impl Scenario {
                 log_stream_delay: section.log_stream_delay,
                 log_read_delay: section.log_read_delay,
                 log_read_rate_limit: section.log_read_rate_limit,
+                peer_delay: section.peer_delay,
             },
             ..spec
         }

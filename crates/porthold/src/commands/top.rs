@@ -14,13 +14,14 @@ use tokio::time::{Instant, sleep};
 use super::output::{create_table, format_optional, print_line};
 use crate::arguments::Target;
 
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 13] = [
     "NAME",
     "ROLE",
     "STATE",
     "LAG",
     "READS/S",
     "HIT%",
+    "PEER_READS/S",
     "FETCHES/S",
     "WAITS/S",
     "REFUSED/S",
@@ -173,6 +174,7 @@ fn format_fleet(current: &[NodeReport], mut rows: Vec<Row<'_>>) -> String {
             format_optional(get_lag(report)),
             row.format_rate(&["cache_reads_total"]),
             format_percentage(hit_ratio),
+            row.format_rate(&["peer_reads_total"]),
             row.format_rate(&["cache_fetches_total", "fetches_served_total"]),
             row.format_rate(&["cache_waits_total"]),
             row.format_rate(&["port_overloaded_errors_total", "fetches_overloaded_total"]),
@@ -236,7 +238,7 @@ mod tests {
         );
         assert_eq!(
             extract_row(format_fleet(&current, list_rows())),
-            "replica-0 replica running - 1000 70.0 - - - - - -"
+            "replica-0 replica running - 1000 70.0 - - - - - - -"
         );
     }
 }

@@ -37,8 +37,8 @@ impl PeerTier {
     }
 
     fn assert_served_one_miss(&self, metrics: &BTreeMap<String, f64>) {
-        assert_eq!(*self.origins.lock().unwrap(), [ImageOrigin::CopySource("peer")]);
-        assert_eq!(metrics[r#"cache_copy_reads_total{source="peer",outcome="used"}"#], 1.0);
+        assert_eq!(*self.origins.lock().unwrap(), [ImageOrigin::CopySource("other_cache")]);
+        assert_eq!(metrics[r#"cache_copy_reads_total{source="other_cache",outcome="used"}"#], 1.0);
         assert_eq!(metrics["cache_fetches_total"], 0.0);
     }
 }
@@ -53,7 +53,7 @@ impl Source<PageRequest, Option<PageCopy>> for PeerTier {
 
 impl CopySource for PeerTier {
     fn get_name(&self) -> &'static str {
-        "peer"
+        "other_cache"
     }
 
     fn get_timeout(&self) -> Duration {

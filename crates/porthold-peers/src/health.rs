@@ -1,0 +1,106 @@
+//! Decides whether one link is worth using. A bypassed link is probed with empty frames, so that no query
+//! pays for a probe.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The weight of one frame or one read in the moving averages, and of one probe.
+const SAMPLE_WEIGHT: f64 = 1.0 / 32.0;
+const PROBE_WEIGHT: f64 = 1.0 / 4.0;
+/// A round trip counts as at most this many fetches, so that one stall does not make a peer distant.
+const MAX_RELATIVE_LATENCY: f64 = 2.0;
+/// A distant peer is used again once its round trip is under this share of a fetch.
+const NEAR_RELATIVE_LATENCY: f64 = 0.8;
+const MAX_FAILURE_RATE: f64 = 0.5;
+
+/// Which reads a link takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Availability {
+    AllPages,
+    /// The peer rarely hits. It gets only the reads from which it tells whether that has changed.
+    SampledPages,
+    /// None, because the peer is silent or unreachable, or most reads fail.
+    Interrupted,
+    /// None, because the peer is no nearer than the page service.
+    Distant,
+}
+
+pub(crate) struct Health {
+    /// The moving average of a round trip over the time of a fetch.
+    relative_latency: f64,
+    /// The moving average of the share of reads that were refused, abandoned or of another history.
+    failure_rate: f64,
+    is_distant: bool,
+    /// Set from a missed acknowledgement to the next frame from the peer.
+    pub is_silent: bool,
+    pub rarely_hits: bool,
+    probe_interval: Duration,
+    probed_at: Instant,
+}
+
+impl Health {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            relative_latency: 0.0,
+            failure_rate: 0.0,
+            is_distant: false,
+            is_silent: false,
+            rarely_hits: false,
+            probe_interval: MIN_PROBE_INTERVAL,
+            probed_at: now,
+        }
+    }
+
+    pub fn get_availability(&self) -> Availability {
+        if self.is_distant {
+            Availability::Distant
+        } else if self.is_silent || self.failure_rate > MAX_FAILURE_RATE {
+            Availability::Interrupted
+        } else if self.rarely_hits {
+            Availability::SampledPages
+        } else {
+            Availability::AllPages
+        }
+    }
+
+    /// Records that a frame was acknowledged after `round_trip`, while a fetch takes `fetch_time`.
+    pub fn record_round_trip(
+        &mut self,
+        round_trip: Duration,
+        fetch_time: Duration,
+        is_probe: bool,
+    ) {
+        let ratio = round_trip.div_duration_f64(fetch_time).min(MAX_RELATIVE_LATENCY);
+        let weight = if is_probe { PROBE_WEIGHT } else { SAMPLE_WEIGHT };
+        self.relative_latency += weight * (ratio - self.relative_latency);
+        let limit = if self.is_distant { NEAR_RELATIVE_LATENCY } else { 1.0 };
+        self.is_distant = self.relative_latency >= limit;
+        if is_probe {
+            // Only further reads can show whether they still fail.
+            self.failure_rate -= PROBE_WEIGHT * self.failure_rate;
+        }
+    }
+
+    pub fn record_read(&mut self, has_failed: bool) {
+        self.failure_rate += SAMPLE_WEIGHT * (f64::from(has_failed) - self.failure_rate);
+    }
+
+    /// Returns when to send a probe, if the link needs one and has no unacknowledged frame.
+    pub fn get_probe_time(&self) -> Option<Instant> {
+        let is_bypassed = self.is_distant || self.failure_rate > MAX_FAILURE_RATE;
+        is_bypassed.then_some(self.probed_at + self.probe_interval)
+    }
+
+    /// Records that a probe is sent. The next follows twice as late, unless the link has long been in use.
+    pub fn record_probe(&mut self, now: Instant) {
+        self.probe_interval = if now > self.probed_at + 2 * MAX_PROBE_INTERVAL {
+            MIN_PROBE_INTERVAL
+        } else {
+            MAX_PROBE_INTERVAL.min(2 * self.probe_interval)
+        };
+        self.probed_at = now;
+    }
+}

@@ -1,0 +1,363 @@
+//! One worker's connection to one peer, and the task that drives it.
+//!
+//! The cache's lock is never taken under a link's, because a sink or an estimate takes it.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
+use porthold_cache::{Cache, PageCopy};
+use porthold_core::{Error, LogPosition, LogService, Lsn, PageId, Priority, Result};
+use porthold_protocol::peer_reads::{PeerOutcome, PeerReply, PeerReplyHeader};
+use smallvec::SmallVec;
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+
+use crate::health::{Availability, Health};
+use crate::network::{PeerConnection, PeerNetwork};
+use crate::read_queue::{MIN_HEDGE_DELAY, Read, ReadQueue};
+
+/// A connection is closed once it has had no read for this long.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest wait for a connection to open, or for a frame to be acknowledged.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// How long a link reuses an estimate of a fetch's time, which takes the cache's lock.
+const ESTIMATE_LIFETIME: Duration = Duration::from_millis(10);
+
+/// What the links of one client share.
+pub(crate) struct LinkContext {
+    pub network: Arc<dyn PeerNetwork>,
+    pub log: Arc<dyn LogService>,
+    /// Weak, because the cache keeps its sources.
+    pub cache: OnceLock<Weak<Cache>>,
+    pub counters: Counters,
+}
+
+#[derive(Default, serde::Serialize)]
+pub(crate) struct Counters {
+    reads_total: AtomicU64,
+    connection_failures_total: AtomicU64,
+    unproved_images_total: AtomicU64,
+}
+
+impl LinkContext {
+    pub fn new(network: Arc<dyn PeerNetwork>, log: Arc<dyn LogService>) -> Self {
+        Self { network, log, cache: OnceLock::new(), counters: Counters::default() }
+    }
+
+    fn estimate_fetch_time(&self, page: PageId, priority: Priority) -> Duration {
+        let cache = self.cache.get().and_then(Weak::upgrade);
+        cache.map_or(MIN_HEDGE_DELAY, |cache| cache.estimate_fetch_time(page, priority))
+    }
+}
+
+/// The side of a link that any thread may use.
+pub(crate) struct Link {
+    availability: AtomicCell<Availability>,
+    arrivals: Mutex<Arrivals>,
+}
+
+#[derive(Default)]
+struct Arrivals {
+    reads: Vec<Read>,
+    /// Set while the task takes no read.
+    is_closed: bool,
+    waker: Option<Waker>,
+}
+
+impl Link {
+    pub fn new() -> Self {
+        Self { availability: AtomicCell::new(Availability::AllPages), arrivals: Mutex::default() }
+    }
+
+    pub fn get_availability(&self) -> Availability {
+        self.availability.load()
+    }
+
+    fn set_availability(&self, availability: Availability) {
+        if self.availability.load() != availability {
+            self.availability.store(availability);
+        }
+    }
+
+    /// Passes `read` to the task, or returns it. The reads of one turn of a worker share a frame.
+    pub fn add_read(&self, read: Read) -> Result<(), Read> {
+        let mut arrivals = self.arrivals.lock();
+        if arrivals.is_closed {
+            return Err(read);
+        }
+        arrivals.reads.push(read);
+        let waker = arrivals.waker.take();
+        drop(arrivals);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+        Ok(())
+    }
+}
+
+/// Connects whenever `link` has a read. After a failure, the link is bypassed for a growing delay.
+pub(crate) async fn run_link(link: Arc<Link>, context: Arc<LinkContext>, peer_index: usize) {
+    let mut reconnect_delay = MIN_RECONNECT_DELAY;
+    loop {
+        poll_fn(|context| {
+            let mut arrivals = link.arrivals.lock();
+            arrivals.waker = Some(context.waker().clone());
+            if arrivals.reads.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+        })
+        .await;
+        let mut driver = Driver::new(&link, &context);
+        let Err(error) = driver.run_connection(peer_index).await else {
+            link.set_availability(Availability::AllPages);
+            continue;
+        };
+        tracing::debug!(peer_index, %error, "a connection to a peer failed");
+        context.counters.connection_failures_total.fetch_add(1, Relaxed);
+        if driver.has_received_image {
+            reconnect_delay = MIN_RECONNECT_DELAY;
+        }
+        link.set_availability(Availability::Interrupted);
+        let mut reads = driver.queue.take_all_reads();
+        {
+            let mut arrivals = link.arrivals.lock();
+            arrivals.is_closed = true;
+            reads.append(&mut arrivals.reads);
+        }
+        complete_reads(reads.into_iter().map(|read| (read, Err(error.clone()))));
+        sleep(reconnect_delay).await;
+        reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
+        link.arrivals.lock().is_closed = false;
+        link.set_availability(Availability::AllPages);
+    }
+}
+
+/// Passes each result to its read's sink, in as few calls as their order allows.
+fn complete_reads(results: impl Iterator<Item = (Read, Result<Option<PageCopy>>)>) {
+    let mut results = results.peekable();
+    while let Some((first, _)) = results.peek() {
+        let sink = first.sink.clone();
+        sink.complete_requests(&mut std::iter::from_fn(|| {
+            let (read, result) = results.next_if(|(read, _)| Arc::ptr_eq(&read.sink, &sink))?;
+            Some((read.tag, result))
+        }));
+    }
+}
+
+fn describe_silence() -> Error {
+    Error::Unavailable("the peer is silent".into())
+}
+
+/// The state of one connection, from its first read.
+struct Driver<'a> {
+    link: &'a Link,
+    context: &'a LinkContext,
+    queue: ReadQueue,
+    health: Health,
+    /// Swapped with the link's arrivals, so that neither allocates.
+    arrived_reads: Vec<Read>,
+    /// Expires at or before the first deadline of a read. It is dropped with the last read, because it
+    /// would wake the thread for nothing.
+    read_timer: Pin<Box<Option<Sleep>>>,
+    /// Expires at or before the next probe and the connection's timeouts.
+    connection_timer: Pin<Box<Sleep>>,
+    last_read_at: Instant,
+    last_page: PageId,
+    /// An estimate of a fetch's time, and when it was made.
+    fetch_time: Option<(Duration, Instant)>,
+    has_received_image: bool,
+}
+
+impl<'a> Driver<'a> {
+    fn new(link: &'a Link, context: &'a LinkContext) -> Self {
+        let now = Instant::now();
+        Self {
+            link,
+            context,
+            queue: ReadQueue::default(),
+            health: Health::new(now),
+            arrived_reads: Vec::new(),
+            read_timer: Box::pin(None),
+            connection_timer: Box::pin(sleep_until(now + SILENCE_TIMEOUT)),
+            last_read_at: now,
+            last_page: PageId(0),
+            fetch_time: None,
+            has_received_image: false,
+        }
+    }
+
+    /// Opens a connection, and uses it until it is idle or fails.
+    async fn run_connection(&mut self, peer_index: usize) -> Result<()> {
+        let opening = timeout(SILENCE_TIMEOUT, self.context.network.connect_peer(peer_index));
+        let mut opening = std::pin::pin!(opening);
+        let connection = poll_fn(|context| {
+            self.receive_reads(context);
+            self.expire_reads(context);
+            opening.as_mut().poll(context)
+        });
+        let mut connection = connection.await.map_err(|_| describe_silence())??;
+        self.health.is_silent = false;
+        poll_fn(|context| self.poll_connection(&mut *connection, context)).await
+    }
+
+    fn poll_connection(
+        &mut self,
+        connection: &mut dyn PeerConnection,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<()>> {
+        // Replies go first, so that a pause of this thread does not count against the peer.
+        while let Poll::Ready(frame) = connection.poll_frame(context) {
+            self.handle_frame(frame?)?;
+        }
+        self.receive_reads(context);
+        while connection.poll_flush(context)?.is_ready() && self.queue.has_unsent_reads() {
+            self.queue.encode_frame(Instant::now(), connection.get_output());
+        }
+        self.expire_reads(context);
+        loop {
+            let now = Instant::now();
+            let mut next_check = now + SILENCE_TIMEOUT;
+            if let Some(sent_at) = self.queue.get_oldest_send_time() {
+                next_check = sent_at + SILENCE_TIMEOUT;
+                if now >= next_check {
+                    return Poll::Ready(Err(describe_silence()));
+                }
+            } else if self.queue.is_empty() && now >= self.last_read_at + IDLE_TIMEOUT {
+                return Poll::Ready(Ok(()));
+            } else if let Some(probe_at) = self.health.get_probe_time() {
+                if now >= probe_at {
+                    self.health.record_probe(now);
+                    self.queue.encode_frame(now, connection.get_output());
+                    _ = connection.poll_flush(context)?;
+                    continue;
+                }
+                next_check = probe_at;
+            }
+            if self.connection_timer.is_elapsed() || next_check < self.connection_timer.deadline() {
+                self.connection_timer.as_mut().reset(next_check);
+            }
+            ready!(self.connection_timer.as_mut().poll(context));
+        }
+    }
+
+    /// Moves the link's new reads to the queue.
+    fn receive_reads(&mut self, context: &Context<'_>) {
+        {
+            let mut arrivals = self.link.arrivals.lock();
+            std::mem::swap(&mut arrivals.reads, &mut self.arrived_reads);
+            arrivals.waker.get_or_insert_with(|| context.waker().clone());
+        }
+        let Some(last_read) = self.arrived_reads.last() else { return };
+        self.context.counters.reads_total.fetch_add(self.arrived_reads.len() as u64, Relaxed);
+        self.last_page = last_read.request.page;
+        self.last_read_at = Instant::now();
+        let check_at = self.last_read_at + MIN_HEDGE_DELAY;
+        if (*self.read_timer).as_ref().is_none_or(|timer| timer.deadline() > check_at) {
+            self.read_timer.set(Some(sleep_until(check_at)));
+        }
+        let mut reads = self.arrived_reads.drain(..);
+        while !self.queue.is_full()
+            && let Some(read) = reads.next()
+        {
+            self.queue.add_read(read);
+        }
+        complete_reads(reads.map(|read| (read, Err(Error::Overloaded { retry_after_ms: 0 }))));
+    }
+
+    /// Abandons the reads whose time has passed, and publishes the link's availability.
+    fn expire_reads(&mut self, context: &mut Context<'_>) {
+        if self.queue.is_empty() {
+            self.read_timer.set(None);
+        }
+        let mut expired_reads = Vec::new();
+        while let Some(timer) = self.read_timer.as_mut().as_pin_mut()
+            && timer.poll(context).is_ready()
+        {
+            // The reads of one priority have about the same estimate.
+            let mut estimates = [None; 3];
+            let mut expiry = self.queue.take_expired_reads(Instant::now(), |request| {
+                let estimate = || self.context.estimate_fetch_time(request.page, request.priority);
+                *estimates[request.priority as usize].get_or_insert_with(estimate)
+            });
+            if expiry.is_peer_silent {
+                self.health.is_silent = true;
+            } else {
+                expiry.reads.iter().for_each(|_| self.health.record_read(true));
+            }
+            self.read_timer.set(expiry.next_deadline.map(sleep_until));
+            expired_reads.append(&mut expiry.reads);
+        }
+        self.link.set_availability(self.health.get_availability());
+        complete_reads(expired_reads.into_iter().map(|read| {
+            let need_lsn = read.request.not_modified_since;
+            (read, Err(Error::Timeout { waiting_on: "peer".into(), need_lsn, have_lsn: Lsn(0) }))
+        }));
+    }
+
+    /// An error ends the connection.
+    fn handle_frame(&mut self, mut frame: Bytes) -> Result<()> {
+        let header = PeerReplyHeader::decode(&mut frame)?;
+        self.health.is_silent = false;
+        self.health.rarely_hits = header.rarely_hits;
+        if header.is_acknowledgement {
+            let now = Instant::now();
+            let describe_excess = || Error::Corrupt("a peer acknowledged no frame".into());
+            let sent_frame = self.queue.acknowledge_frame(now).ok_or_else(describe_excess)?;
+            let fetch_time = self.get_fetch_time(now);
+            self.health.record_round_trip(
+                now - sent_frame.sent_at,
+                fetch_time,
+                sent_frame.is_probe,
+            );
+        }
+        let mut results = SmallVec::<[_; 8]>::new();
+        let result = self.decode_replies(frame, &mut results);
+        complete_reads(results.into_iter());
+        result
+    }
+
+    fn decode_replies(
+        &mut self,
+        mut frame: Bytes,
+        results: &mut impl Extend<(Read, Result<Option<PageCopy>>)>,
+    ) -> Result<()> {
+        // The cache uses no image above its own LSN, and the lineage describes every LSN up to that.
+        let lineage = self.context.log.get_lineage();
+        while !frame.is_empty() {
+            let PeerReply { id, outcome } = PeerReply::decode(&mut frame)?;
+            let Some(read) = self.queue.take_read(id) else { continue };
+            let result = match outcome {
+                // Invariant 12.
+                PeerOutcome::Image(image, epoch_id)
+                    if lineage.contains(LogPosition { epoch_id, lsn: image.through_lsn }) =>
+                {
+                    self.has_received_image = true;
+                    Ok(Some(PageCopy { image, later_changes: None }))
+                }
+                PeerOutcome::Image(image, _) => {
+                    self.context.counters.unproved_images_total.fetch_add(1, Relaxed);
+                    let lsn = image.through_lsn;
+                    Err(Error::Corrupt(format!("the peer has another history at lsn={lsn}")))
+                }
+                PeerOutcome::Absent => Ok(None),
+                PeerOutcome::Refused => Err(Error::Overloaded { retry_after_ms: 0 }),
+            };
+            self.health.record_read(result.is_err());
+            results.extend([(read, result)]);
+        }
+        Ok(())
+    }
+
+    fn get_fetch_time(&mut self, now: Instant) -> Duration {
+        self.fetch_time.take_if(|(_, estimated_at)| now > *estimated_at + ESTIMATE_LIFETIME);
+        let estimate = || (self.context.estimate_fetch_time(self.last_page, Priority::Demand), now);
+        self.fetch_time.get_or_insert_with(estimate).0
+    }
+}
