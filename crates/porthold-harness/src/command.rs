@@ -20,7 +20,7 @@ use crate::page_memory::PageMemoryCgroups;
 use crate::progress::ProgressLine;
 use crate::report::Report;
 use crate::run::{Bench, RunKind, read_end_lsn};
-use crate::scenario::{Scenario, list_built_in_names};
+use crate::scenario::{Interface, Scenario, list_built_in_names};
 use crate::search::{search_rate, validate_search};
 use crate::shares::{Follower, follow_coordinator};
 use crate::stored_pages::store_queried_pages;
@@ -92,6 +92,7 @@ struct Inputs {
     target: Target,
     notes: Vec<String>,
     load_cpus: Vec<usize>,
+    reader_cpus: Vec<usize>,
     page_memory: Option<PageMemoryCgroups>,
 }
 
@@ -131,18 +132,27 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
         .transpose()?;
     scenario.validate_for_config(&config, trace.as_deref())?;
     let share = arguments.share.unwrap_or(Share::WHOLE);
+    let has_readers = scenario.workload.interface == Interface::SharedMemory;
+    ensure!(!has_readers || share.count == 1, "interface = \"shared-memory\" cannot use --share");
     let shared_thread_count =
         LoadPlan::new(&scenario, trace.as_ref(), &config, share, 0, &[])?.threads.len();
     // A thread with a core to itself sends a third more.
     let load_thread_count =
         scenario.workload.load_threads.map_or((3 * shared_thread_count).div_ceil(4), usize::from);
     let mut load_cpus = Vec::new();
+    let mut reader_cpus = Vec::new();
     if let (Target::Local(spec), Some(replica_cores)) =
         (&mut target, scenario.cluster.replica_cores)
     {
-        let plan = reserve_cores(spec, replica_cores.into(), load_thread_count)?;
+        let mut load_core_count = load_thread_count;
+        if has_readers {
+            // A compute's readers get as many cores as it has.
+            load_core_count += usize::from(replica_cores) * spec.replica_count.max(1) as usize;
+        }
+        let plan = reserve_cores(spec, replica_cores.into(), load_core_count)?;
         notes.extend(plan.note);
         load_cpus = plan.load_cpus;
+        reader_cpus = load_cpus.split_off(load_thread_count.min(load_cpus.len()));
     }
     let end_us = scenario.compute_end_us(trace.as_deref());
     for fault in scenario.faults.iter().filter(|fault| fault.at.as_micros() >= end_us.into()) {
@@ -166,7 +176,7 @@ fn load_inputs(arguments: BenchArguments) -> Result<Inputs> {
             "page_node_memory needs a memory cgroup: run as root, or --set page_node_memory=0B",
         )?);
     }
-    Ok(Inputs { arguments, scenario, trace, target, notes, load_cpus, page_memory })
+    Ok(Inputs { arguments, scenario, trace, target, notes, load_cpus, reader_cpus, page_memory })
 }
 
 fn run_inputs(inputs: Inputs, progress: &Arc<ProgressLine>) -> Result<u8> {
@@ -276,6 +286,7 @@ async fn run_on_cluster(
         progress: progress.clone(),
         notes: inputs.notes.clone(),
         load_cpus: inputs.load_cpus.clone(),
+        reader_cpus: inputs.reader_cpus.clone(),
     };
     let (text, exit_code) = if let (1.., Some(address)) = (share.index, &arguments.coordinator) {
         follow_coordinator(&bench, address, scenario).await?

@@ -229,6 +229,14 @@ impl<T: Serialize> Recorder<T> {
 }
 
 impl<T> Recorder<T> {
+    /// Appends whole records from [`encode_record`].
+    pub fn append_encoded_records(&mut self, records: &[u8]) {
+        self.block.extend_from_slice(records);
+        if self.block.len() >= BLOCK_BYTES {
+            self.flush_block();
+        }
+    }
+
     pub fn flush_block(&mut self) {
         if self.block.is_empty() {
             return;
@@ -298,7 +306,7 @@ pub fn encode_block<T: Serialize>(records: &[T]) -> Vec<u8> {
     block
 }
 
-fn encode_record(record: &impl Serialize, block: &mut Vec<u8>) {
+pub fn encode_record(record: &impl Serialize, block: &mut Vec<u8>) {
     postcard::to_io(record, block).expect("writing to a Vec cannot fail");
 }
 

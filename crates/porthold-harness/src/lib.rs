@@ -37,3 +37,5 @@ mod trace;
 pub use command::{BenchArguments, run_bench};
 #[doc(hidden)]
 pub use fuzz::{fuzz_scenario_parser, fuzz_trace_parser};
+#[doc(hidden)]
+pub use load::run_bench_reader;

@@ -1,5 +1,8 @@
 //! The `payments` workload: dashboard queries and payments with Poisson arrivals.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
@@ -156,6 +159,11 @@ impl PaymentsGenerator {
     fn draw_arrival(&mut self) -> Option<Arrival> {
         loop {
             let (end_us, rates) = *self.phases.last()?;
+            // Another generator may have advanced a shared schedule past this phase.
+            if self.time_us >= end_us as f64 {
+                self.phases.pop();
+                continue;
+            }
             let scale = self.partition.query_fraction * self.partition.targets.len() as f64;
             let streams = [
                 (Arrival::Payment, rates.commits as f64 * self.partition.commit_fraction),
@@ -170,7 +178,6 @@ impl PaymentsGenerator {
             if total_rate == 0.0 || self.time_us >= end_us as f64 {
                 // The process is memoryless, so it restarts exactly at the phase boundary.
                 self.time_us = end_us as f64;
-                self.phases.pop();
                 continue;
             }
             let mut remainder = self.rng.random::<f64>() * total_rate;
@@ -189,6 +196,31 @@ impl Iterator for PaymentsGenerator {
 
     fn next(&mut self) -> Option<Request> {
         let arrival = self.draw_arrival()?;
+        Some(self.draw_request(arrival))
+    }
+}
+
+impl PaymentsGenerator {
+    /// Takes the next request of a schedule that several generators of one partition share.
+    /// `position` holds the bits of the last request's time, from which alone the next request
+    /// follows. So the schedule does not depend on which generator takes which request.
+    pub fn take_shared_request(&mut self, position: &AtomicU64) -> Option<Request> {
+        let stream_seed = mix_bits(mix_bits(self.accounts.seed) ^ self.partition.stream_number);
+        let mut time_bits = position.load(Relaxed);
+        loop {
+            self.rng = SmallRng::seed_from_u64(stream_seed ^ mix_bits(time_bits));
+            self.time_us = f64::from_bits(time_bits);
+            let arrival = self.draw_arrival()?;
+            // A gap below the precision of the time would repeat one request forever.
+            let next_bits = self.time_us.to_bits().max(time_bits + 1);
+            match position.compare_exchange(time_bits, next_bits, Relaxed, Relaxed) {
+                Ok(_) => return Some(self.draw_request(arrival)),
+                Err(current_bits) => time_bits = current_bits,
+            }
+        }
+    }
+
+    fn draw_request(&mut self, arrival: Arrival) -> Request {
         let Self { accounts, partition, rng, .. } = self;
         let session_index = rng.random_range(0..partition.session_count);
         let (kind, items) = match arrival {
@@ -209,7 +241,7 @@ impl Iterator for PaymentsGenerator {
                 (RequestKind::Payment, pages.into_iter().map(Item::from_page).collect())
             }
         };
-        Some(Request { scheduled_us: self.time_us as u64, session_index, kind, items })
+        Request { scheduled_us: self.time_us as u64, session_index, kind, items }
     }
 }
 
@@ -248,6 +280,46 @@ mod tests {
             }
         }
         assert!(accounts.list_queried_pages().eq(read_pages));
+    }
+
+    #[test]
+    fn a_shared_schedule_has_the_phases_rates_for_any_number_of_generators() {
+        let text = "[workload]\ngenerator = 'payments'\nduration = '3s'\nqueries_per_second = 5000\n\
+            [[workload.phase]]\nfrom = '1s'\nuntil = '2s'\nqueries_per_second = 20000";
+        let scenario = Scenario::parse(text, "test".as_ref(), &[]).unwrap();
+        let take_requests = |thread_count: usize| {
+            let position = AtomicU64::new(0);
+            let requests = parking_lot::Mutex::new(Vec::new());
+            let run_generator = || {
+                let partition = Partition {
+                    stream_number: 0,
+                    targets: vec![Target::Compute(1)],
+                    query_fraction: 1.0,
+                    commit_fraction: 0.0,
+                    session_count: 100_000,
+                };
+                let accounts = Accounts::new(100_000, 1);
+                let mut generator = PaymentsGenerator::new(&scenario.workload, accounts, partition);
+                while let Some(request) = generator.take_shared_request(&position) {
+                    requests.lock().push(request);
+                }
+            };
+            std::thread::scope(|scope| {
+                for _ in 0..thread_count {
+                    scope.spawn(run_generator);
+                }
+            });
+            let mut requests = requests.into_inner();
+            requests.sort_by_key(|request| (request.scheduled_us, request.session_index));
+            requests
+        };
+        let requests = take_requests(1);
+        let mut counts = [0u32; 3];
+        for request in &requests {
+            counts[request.scheduled_us as usize / 1_000_000] += 1;
+        }
+        assert_eq!(counts.map(|count| (count + 500) / 1000), [5, 20, 5]);
+        assert!(take_requests(4) == requests);
     }
 
     #[test]

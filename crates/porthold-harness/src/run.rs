@@ -18,14 +18,17 @@ use crate::faults::{FaultEvent, FaultInjector};
 use crate::history::{CommitRecord, HistoryFile, HistoryWriter, QueryRecord};
 use crate::history_directory::HistoryDirectory;
 use crate::layout::create_filler;
-use crate::load::{Load, LoadContext, LoadPlan, LoadState, Share, list_computes};
+use crate::load::{
+    Load, LoadContext, LoadPlan, LoadState, ReaderContext, ReaderPlan, ReaderSummary, Readers,
+    Share, list_computes,
+};
 use crate::metrics::{Metrics, measure_cpu_seconds};
 use crate::progress::ProgressLine;
 use crate::protocol::classify_error;
 use crate::read_back::{ReadBack, read_back_pages, select_pages};
 use crate::recovery::choose_sample_period_us;
 use crate::report::{Report, RunResults};
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, Interface, Scenario};
 use crate::shares::RunStart;
 use crate::shares::{Follower, check_shares};
 use crate::trace::Trace;
@@ -49,6 +52,8 @@ pub struct Bench {
     pub notes: Vec<String>,
     /// The core of each load thread, if they have their own.
     pub load_cpus: Vec<usize>,
+    /// The cores of the reader processes, if they have their own.
+    pub reader_cpus: Vec<usize>,
 }
 
 /// Whether more runs follow on the same cluster.
@@ -62,6 +67,7 @@ pub enum RunKind {
 pub struct ActiveLoad {
     pub load: Load,
     pub thread_count: usize,
+    readers: Option<Readers>,
     queries: HistoryWriter<QueryRecord>,
     commits: HistoryWriter<CommitRecord>,
 }
@@ -89,6 +95,7 @@ pub struct Observations {
     pub load_thread_count: usize,
     pub load_cpu_seconds: f64,
     pub requests_per_write: Option<f64>,
+    pub readers: Option<ReaderSummary>,
     pub share_count: usize,
     pub notes: Vec<String>,
 }
@@ -219,7 +226,18 @@ impl Bench {
         let RunStart { run_number, start_lsn, start_unix_seconds } = start;
         let config = &self.cluster.config();
         let (trace, share) = (self.trace.as_ref(), self.share);
-        let plan = LoadPlan::new(scenario, trace, config, share, run_number, &self.load_cpus)?;
+        let mut plan = LoadPlan::new(scenario, trace, config, share, run_number, &self.load_cpus)?;
+        let mut reader_plan = None;
+        if scenario.workload.interface == Interface::SharedMemory {
+            let context = ReaderContext {
+                config,
+                cluster_file: self.cluster.cluster_file(),
+                clock: &clock,
+                run_number,
+                cpus: &self.reader_cpus,
+            };
+            reader_plan = Some(ReaderPlan::new(scenario, &context, &mut plan)?);
+        }
         let path = self.history.locate_queries(run_number, share.index);
         let queries = match stream {
             Some(stream) => stream.create_query_writer(),
@@ -237,7 +255,13 @@ impl Bench {
             commits: &commits,
         };
         let thread_count = plan.threads.len();
-        Ok(ActiveLoad { load: Load::start(plan, context).await?, thread_count, queries, commits })
+        let load = Load::start(plan, context).await?;
+        let mut readers = None;
+        if let Some(plan) = reader_plan {
+            readers =
+                Some(plan.start_processes(load.state.clone(), queries.create_recorder()).await?);
+        }
+        Ok(ActiveLoad { load, thread_count, readers, queries, commits })
     }
 
     /// Waits while the computes make progress in committing their caches' memory, which is part
@@ -278,7 +302,7 @@ impl Bench {
             None => HistoryWriter::create(&path, database)?,
         };
         let starts = followers.iter_mut().map(|other| other.start_run(&clock, start));
-        let (active, _) = tokio::try_join!(
+        let (mut active, _) = tokio::try_join!(
             self.start_load(scenario, clock.clone(), start, commits, stream),
             try_join_all(starts)
         )?;
@@ -293,6 +317,9 @@ impl Bench {
             let mut observations =
                 self.run_clock(scenario, &active, &intervals, run_number, kind, stream).await;
             self.progress.show_stage("settling open commits");
+            if let Some(readers) = active.readers.take() {
+                observations.readers = Some(readers.finish().await?);
+            }
             observations.error_examples = active.finish().await?;
             observations.requests_per_write = state.compute_requests_per_write();
             Ok(observations)
@@ -375,6 +402,7 @@ impl Bench {
             load_thread_count: active.thread_count,
             load_cpu_seconds,
             requests_per_write: None,
+            readers: None,
             share_count: self.share.count,
             notes,
         }

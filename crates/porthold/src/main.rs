@@ -83,6 +83,9 @@ enum Command {
     Credentials(credentials::CredentialsArguments),
     /// Run one node of a cluster file
     Node(node::NodeArguments),
+    /// Run as one reader process of bench
+    #[command(hide = true)]
+    BenchReader { plan: String },
     /// Run as the parent process of a local cluster's nodes
     #[command(hide = true)]
     Supervise {
@@ -111,6 +114,7 @@ fn main() -> ExitCode {
             run_async(manage::run_remove_replica(directory, node))
         }
         Command::Bench(arguments) => return porthold_harness::run_bench(arguments),
+        Command::BenchReader { plan } => porthold_harness::run_bench_reader(&plan),
         Command::Top(arguments) => run_async(top::run_top(arguments)),
         Command::Explain(arguments) => run_async(explain::run_explain(arguments)),
         Command::Export(arguments) => run_async(backup::run_export(arguments)),

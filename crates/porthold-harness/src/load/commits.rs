@@ -146,6 +146,9 @@ impl Worker {
         if self.takeover.is_none() {
             self.sessions[session_index].backlog.push_back(OperationKey::Commit(key));
         }
+        if let Some(sessions) = &self.shared_sessions {
+            sessions.start_commit(session_index);
+        }
         match due_us
             .checked_next_multiple_of(self.state.workload.commit_batch_interval.as_micros() as u64)
         {
@@ -281,6 +284,9 @@ impl Worker {
         let token = &mut self.sessions[commit.session_index].token;
         *token = lsn.max(*token);
         self.state.acknowledged_lsn.fetch_max(lsn, Relaxed);
+        if let Some(sessions) = &self.shared_sessions {
+            sessions.record_acknowledgement(commit.session_index, lsn);
+        }
         let failure = self.is_commit_expired(key, now_us).then_some(Failure::ClientTimeout);
         self.report_to_session(key, failure, now_us);
         self.record_commit(key, now_us);
@@ -330,6 +336,9 @@ impl Worker {
         let progress = &self.state.progress;
         failure.map_or(&progress.acknowledged_commits, |_| &progress.failed_commits).increment();
         let session_index = *session_index;
+        if let Some(sessions) = &self.shared_sessions {
+            sessions.end_commit(session_index);
+        }
         let backlog = &mut self.sessions[session_index].backlog;
         let position = backlog.iter().position(|&entry| entry == OperationKey::Commit(key));
         backlog.remove(position.expect("an unfinished commit is in its session's backlog"));

@@ -12,9 +12,13 @@ pub(super) struct ShardedCounter([CachePadded<AtomicU64>; SHARD_COUNT]);
 
 impl ShardedCounter {
     pub fn increment(&self) {
+        self.add_count(1);
+    }
+
+    pub fn add_count(&self, count: u64) {
         static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
         thread_local!(static SHARD_INDEX: usize = THREAD_COUNT.fetch_add(1, Relaxed) % SHARD_COUNT);
-        SHARD_INDEX.with(|&index| self.0[index].fetch_add(1, Relaxed));
+        SHARD_INDEX.with(|&index| self.0[index].fetch_add(count, Relaxed));
     }
 
     pub fn sum_shards(&self) -> u64 {

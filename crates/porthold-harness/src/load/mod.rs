@@ -10,6 +10,7 @@ mod file_table;
 mod library;
 mod plan;
 mod queries;
+mod readers;
 mod session_pool;
 mod settling;
 mod takeover;
@@ -32,6 +33,7 @@ use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::Credentials;
 
 pub use plan::{LoadPlan, Share};
+pub use readers::{ReaderContext, ReaderPlan, ReaderSummary, Readers, run_bench_reader};
 pub use takeover::Takeover;
 pub use watermark::WatermarkGuard;
 

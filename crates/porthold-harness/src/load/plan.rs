@@ -10,6 +10,7 @@ use porthold_config::{ClusterConfig, NodeConfig, Role};
 use rustix::process::{Resource, getrlimit};
 
 use super::list_computes;
+use super::readers::ThreadSessions;
 use super::takeover::{Takeover, TakeoverCursor};
 use crate::payments::{Accounts, Partition, PaymentsGenerator};
 use crate::request::{RequestKind, RequestSource, Target};
@@ -30,7 +31,7 @@ const BUSY_COMMANDS_PER_THREAD: u64 = 60_000;
 const BUSY_MIN_SLEEP_US: u64 = 150;
 /// Descriptors for files, status requests and the runtimes.
 const RESERVED_DESCRIPTORS: u64 = 256;
-const DEFAULT_SESSION_COUNT: u32 = 100_000;
+pub(super) const DEFAULT_SESSION_COUNT: u32 = 100_000;
 
 /// One load machine's part of a run, written `INDEX/COUNT` with `INDEX` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -43,7 +44,7 @@ impl Share {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
     /// Returns this share's part of `total`.
-    fn divide(self, total: usize) -> usize {
+    pub(super) fn divide(self, total: usize) -> usize {
         (total + self.count - 1 - self.index) / self.count
     }
 }
@@ -78,6 +79,7 @@ pub struct ThreadPlan {
     pub source: RequestSource,
     pub commit_sequence: CommitSequence,
     pub takeover: Option<TakeoverCursor>,
+    pub shared_sessions: Option<ThreadSessions>,
     /// The number of connections to each compute for commits, and then to each for queries. With
     /// `shared_connections`, one number for each compute.
     pub connection_counts: Vec<usize>,
@@ -141,23 +143,25 @@ impl LoadPlan {
             computes.iter().enumerate().map(count_connections).unzip();
         let combine_counts = |commit_counts: &[usize], query_counts: &[usize]| {
             // The library shares its connections itself, and needs both counts.
-            if !workload.shared_connections || workload.interface == Interface::Client {
+            if !workload.shared_connections || workload.interface != Interface::Resp {
                 return [commit_counts, query_counts].concat();
             }
             let pairs = commit_counts.iter().zip(query_counts);
             pairs.map(|(&commits, &queries)| if queries > 0 { queries } else { commits }).collect()
         };
         let (commands_per_thread, table_count) = match workload.interface {
-            Interface::Client => (CLIENT_COMMANDS_PER_THREAD, 1),
+            Interface::Client | Interface::SharedMemory => (CLIENT_COMMANDS_PER_THREAD, 1),
             Interface::Resp => {
                 let counts = combine_counts(&commit_counts, &query_counts);
                 (COMMANDS_PER_THREAD, count_file_tables(&counts)?)
             }
         };
 
+        // Reader processes send the queries of `shared-memory`.
+        let query_weight = u8::from(workload.interface != Interface::SharedMemory);
         let peak_rate = trace.map_or_else(
             || {
-                let query_scale = 4 * replicas.len().max(1) as u64;
+                let query_scale = 4 * u64::from(query_weight) * replicas.len().max(1) as u64;
                 let phases = workload.list_phases().into_iter();
                 phases
                     .map(|(_, rates)| {
@@ -206,7 +210,8 @@ impl LoadPlan {
                 let partition = Partition {
                     stream_number: u64::from(run_number) << 32 | (share.index << 16 | index) as u64,
                     targets: targets.clone(),
-                    query_fraction: 1.0 / (query_share_count * thread_count) as f64,
+                    query_fraction: f64::from(query_weight)
+                        / (query_share_count * thread_count) as f64,
                     commit_fraction: match index < commit_thread_count {
                         true => 1.0 / (commit_share_count * commit_thread_count) as f64,
                         false => 0.0,
@@ -245,6 +250,7 @@ impl LoadPlan {
                 source,
                 commit_sequence,
                 takeover: None,
+                shared_sessions: None,
                 connection_counts,
                 min_sleep_us,
                 seed,

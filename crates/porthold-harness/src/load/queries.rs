@@ -19,7 +19,7 @@ use crate::scenario::ReadPosition;
 const WHOLE_PAGE_PERIOD: u32 = 512;
 
 pub(super) struct Query {
-    record: QueryRecord,
+    pub record: QueryRecord,
     pub session_index: usize,
     pub target: Target,
     /// Whether the request named the writer, which no routing by page overrides.
@@ -27,7 +27,7 @@ pub(super) struct Query {
     /// The items not yet requested, in reverse order.
     pub items: SmallVec<[Item; 8]>,
     /// The slices of `record` from this index on belong to the current read.
-    answered_count: usize,
+    pub answered_count: usize,
     /// Latency and the timeout count from this time. Waits between steps advance it.
     pub origin_us: u64,
     /// The compute that failed the last attempt, and how.
@@ -135,6 +135,21 @@ impl Query {
         }
         self.origin_us += delay_us;
         delay_us
+    }
+
+    /// Returns the record of a query that ended at `now_us`.
+    pub fn into_record(
+        self,
+        failure: Option<Failure>,
+        now_us: u64,
+        timeout_us: u64,
+    ) -> QueryRecord {
+        let Self { mut record, answered_count, origin_us, .. } = self;
+        record.slices.truncate(answered_count);
+        let latency_us = now_us.saturating_sub(origin_us);
+        let failure = failure.or((latency_us > timeout_us).then_some(Failure::ClientTimeout));
+        record.timing = Timing { latency_us, finished_us: now_us, failure, ..record.timing };
+        record
     }
 }
 
@@ -309,11 +324,8 @@ impl Worker {
     }
 
     pub(super) fn finish_query(&mut self, key: usize, failure: Option<Failure>, now_us: u64) {
-        let Query { mut record, answered_count, origin_us, .. } = self.queries.remove(key);
-        record.slices.truncate(answered_count);
-        let latency_us = now_us.saturating_sub(origin_us);
-        let failure = failure.or((latency_us > self.timeout_us).then_some(Failure::ClientTimeout));
-        record.timing = Timing { latency_us, finished_us: now_us, failure, ..record.timing };
+        let record = self.queries.remove(key).into_record(failure, now_us, self.timeout_us);
+        let failure = record.timing.failure;
         self.query_recorder.append_record(&record);
         let progress = &self.state.progress;
         failure.map_or(&progress.answered_queries, |_| &progress.failed_queries).increment();

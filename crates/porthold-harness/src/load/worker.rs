@@ -28,6 +28,7 @@ use super::connections::{ConnectionPool, OperationKey, Pending, REPLY_GRACE_US};
 use super::library::Library;
 use super::plan::{CommitSequence, ThreadPlan};
 use super::queries::Query;
+use super::readers::ThreadSessions;
 use super::takeover::TakeoverCursor;
 use super::{LoadState, WatermarkGuard};
 use crate::history::{CommitRecord, Failure, QueryRecord, Recorder, Timing};
@@ -61,7 +62,7 @@ pub(super) struct Session {
 
 pub(super) struct Worker {
     pub state: Arc<LoadState>,
-    /// Set for `interface = "client"`, in which case `pool` is empty.
+    /// Set unless `interface = "resp"`, in which case `pool` is empty.
     pub library: Option<Rc<Library>>,
     pub pool: ConnectionPool,
     pub sessions: Vec<Session>,
@@ -71,6 +72,8 @@ pub(super) struct Worker {
     pub commit_sequence: CommitSequence,
     /// Set if this thread sends the commits of a failed share.
     pub takeover: Option<TakeoverCursor>,
+    /// Set if the sessions' queries run in reader processes.
+    pub shared_sessions: Option<ThreadSessions>,
     /// Operations to send again at a real time.
     pub timers: BinaryHeap<Reverse<(u64, OperationKey)>>,
     pub query_recorder: Recorder<QueryRecord>,
@@ -97,7 +100,7 @@ pub(super) fn run_worker(
     // In a `LocalSet`, the library's task would run again before the queries that it has woken.
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
     let _runtime_guard = runtime.enter();
-    let uses_library = state.workload.interface == Interface::Client;
+    let uses_library = state.workload.interface != Interface::Resp;
     let counts = &plan.connection_counts[..];
     let create_worker = |library| Worker {
         state: state.clone(),
@@ -109,6 +112,7 @@ pub(super) fn run_worker(
         router: WriterRouter::default(),
         commit_sequence: plan.commit_sequence,
         takeover: plan.takeover,
+        shared_sessions: plan.shared_sessions,
         timers: BinaryHeap::new(),
         query_recorder,
         commit_recorder,

@@ -22,6 +22,7 @@ use crate::check::{
     ComputeTally, Distribution, Findings, Outage, Statistics, StreamingSummary, Tally, Violations,
 };
 use crate::faults::FaultEvent;
+use crate::load::ReaderSummary;
 use crate::metrics::{Counters, NodeMetrics, Resource, SecondMetrics};
 use crate::read_back::ReadBack;
 use crate::recovery::Recovery;
@@ -72,6 +73,8 @@ pub struct Report {
     pub growth: BTreeMap<String, BTreeMap<Resource, Growth>>,
     pub stalls: Stalls,
     pub generator: Generator,
+    /// Missing unless the interface is `shared-memory`.
+    pub readers: Option<ReaderSummary>,
     pub read_back: Option<ReadBack>,
     pub search: Option<Search>,
     pub notes: Vec<String>,

@@ -32,7 +32,7 @@ pub struct Machine {
 pub struct Cpu {
     /// It includes replay.
     pub replica_us_per_query: f64,
-    /// The coordinator's. It includes the commits, and generating and recording the load.
+    /// The coordinator's and the reader processes'. It includes the commits, and generating and recording the load.
     pub client_us_per_query: f64,
     /// Divided by the fetches instead. It includes ingest and merges.
     pub page_us_per_fetch: f64,
@@ -52,13 +52,16 @@ pub fn summarize_cpu(observations: &Observations, query_count: u64) -> Cpu {
     let compute_us = |seconds: f64| compute_ratio(seconds * 1e6, query_count as f64);
     let replica_seconds = get_counter(&metrics.roles, Role::Replica, "cpu_seconds_total");
     let get_page_counter = |name| get_counter(&metrics.roles, Role::Page, name);
+    let reader_seconds = observations.readers.map_or(0.0, |readers| readers.usage.cpu_seconds);
     Cpu {
         page_us_per_fetch: compute_ratio(
             get_page_counter("cpu_seconds_total") * 1e6,
             get_page_counter("fetches_served_total"),
         ),
         replica_us_per_query: compute_us(replica_seconds),
-        client_us_per_query: compute_us(metrics.measured_cpu_seconds * *share_count as f64),
+        client_us_per_query: compute_us(
+            metrics.measured_cpu_seconds * *share_count as f64 + reader_seconds,
+        ),
     }
 }
 

@@ -45,6 +45,7 @@ impl Report {
             summarize_queries(config, &statistics, measured_s * replica_count.max(1) as f64);
         let get_cache_counter =
             |name| get_counter(&observations.metrics.roles, Role::Replica, name);
+        let reader_hit_count = observations.readers.map_or(0, |readers| readers.usage.hit_count);
         let get_query_mean =
             |name| compute_ratio(get_cache_counter(name), queries.measured.scheduled as f64);
         let deferred_step_count = get_query_mean("port_deferred_reads_total");
@@ -75,7 +76,7 @@ impl Report {
             cache: Cache {
                 miss_ratio: compute_ratio(
                     get_cache_counter("cache_misses_total"),
-                    get_cache_counter("cache_reads_total"),
+                    get_cache_counter("cache_reads_total") + reader_hit_count as f64,
                 ),
                 fetches_per_query: compute_ratio(
                     get_cache_counter("cache_fetches_total"),
@@ -110,6 +111,7 @@ impl Report {
                 check_seconds,
                 streaming_check,
             },
+            readers: observations.readers,
             growth: summarize_growth(&observations.metrics, config),
             stalls: find_stalls(timeline.get(warmup_s as usize..).unwrap_or_default()),
             timeline,

@@ -313,6 +313,22 @@ impl Report {
         })
     }
 
+    fn write_readers(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Some(readers) = &self.readers else { return Ok(()) };
+        let cpu_seconds = readers.usage.cpu_seconds;
+        let mut text = format!(
+            "processes {}, cores {:.2} ({} reserved), {:.1} us a query",
+            readers.process_count,
+            compute_ratio(cpu_seconds, self.measured_s),
+            readers.reserved_core_count,
+            compute_ratio(cpu_seconds * 1e6, self.queries.measured.scheduled as f64),
+        );
+        if self.scenario.chaos.is_some() {
+            text += &format!("; {} killed, {} stopped", readers.kill_count, readers.stop_count);
+        }
+        write_row(formatter, "readers", text)
+    }
+
     fn write_resources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let cores = Vec::from_iter(self.counters.iter().map(|(role, counters)| {
             let cpu_seconds = counters.get("cpu_seconds_total").copied().unwrap_or(0.0);
@@ -329,6 +345,7 @@ impl Report {
             text += &format!(", with {count:.1} requests a write");
         }
         write_row(formatter, "CPU a query", text)?;
+        self.write_readers(formatter)?;
         write_row(formatter, "CPU a fetch", format!("page nodes {page_us_per_fetch:.1} us"))?;
         let rates = Vec::from_iter(self.network.iter().map(|(role, network)| {
             let (bytes_in, bytes_out) = (network.bytes_in_per_second, network.bytes_out_per_second);

@@ -1,10 +1,11 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 15] = [
+pub const SCENARIOS: [(&str, &str); 17] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-stored", include_str!("../../scenarios/payments-stored.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
     ("payments-natural-lag", include_str!("../../scenarios/payments-natural-lag.toml")),
+    ("payments-shared-memory", include_str!("../../scenarios/payments-shared-memory.toml")),
     ("soak", include_str!("../../scenarios/soak.toml")),
     ("four-replicas", include_str!("../../scenarios/four-replicas.toml")),
     ("fleet-cache", include_str!("../../scenarios/fleet-cache.toml")),
@@ -15,6 +16,7 @@ pub const SCENARIOS: [(&str, &str); 15] = [
     ("overload", include_str!("../../scenarios/overload.toml")),
     ("chaos", include_str!("../../scenarios/chaos.toml")),
     ("chaos-affinity", include_str!("../../scenarios/chaos-affinity.toml")),
+    ("chaos-shared-memory", include_str!("../../scenarios/chaos-shared-memory.toml")),
     ("chaos-relays", include_str!("../../scenarios/chaos-relays.toml")),
 ];
 

@@ -36,6 +36,20 @@ fn refuses_stored_pages_that_it_cannot_write_or_limit() {
 }
 
 #[test]
+fn refuses_reader_processes_that_it_cannot_run() {
+    let text = built_in::find_scenario("payments-shared-memory").unwrap();
+    for (text, assignment, expected) in [
+        (text, "reader_processes=0", "reader_processes = 0 is not in 1 to connections = 512"),
+        (text, "reader_processes=513", "reader_processes = 513 is not in 1"),
+        (text, "interface=client", "reader_processes applies only to"),
+        (TRACE_SCENARIO, "interface=shared-memory", "needs a generator"),
+    ] {
+        let message = format!("{:#}", parse_scenario(text, &[assignment]).unwrap_err());
+        assert!(message.contains(expected), "{assignment}: {message}");
+    }
+}
+
+#[test]
 fn trace_path_is_relative_to_the_scenario_file() {
     let scenario = parse_scenario(TRACE_SCENARIO, &[]).unwrap();
     assert_eq!(scenario.workload.trace, Some("cases/trace.csv".into()));

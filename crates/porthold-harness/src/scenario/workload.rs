@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 const MAX_RATE: u64 = 10_000_000;
+const DEFAULT_READER_PROCESSES: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -17,8 +18,10 @@ pub struct Workload {
     pub trace: Option<PathBuf>,
     pub generator: Option<Generator>,
     pub interface: Interface,
-    /// Connections to each compute. For `client`, the sessions that may have a query in flight on it.
+    /// Connections to each compute. Except for `resp`, the sessions that may have a query in flight on it.
     pub connections: u32,
+    /// For `shared-memory`, the processes that share each compute's `connections`.
+    pub reader_processes: Option<u16>,
     /// For `resp`, sends a compute's commits and queries on the same connections. It is off because a
     /// read waits for the commits pipelined before it: turn it on to test that ordering under faults.
     /// See `journal/design/client-library.md`.
@@ -83,6 +86,7 @@ impl Default for Workload {
             generator: None,
             interface: Interface::Resp,
             connections: 512,
+            reader_processes: None,
             shared_connections: false,
             max_batch_delay: ClientOptions::default().max_batch_delay,
             affinity: false,
@@ -125,6 +129,8 @@ pub enum Interface {
     Resp,
     /// The client library.
     Client,
+    /// Queries in processes that attach to the compute's cache, and commits through the client library.
+    SharedMemory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,6 +216,7 @@ impl Workload {
             "primary_connections applies only to interface = \"resp\""
         );
         self.validate_routing()?;
+        self.validate_readers()?;
         let durations = [
             ("warmup", self.warmup),
             ("duration", self.duration.unwrap_or_default()),
@@ -232,6 +239,28 @@ impl Workload {
             }
         }
         Ok(())
+    }
+
+    fn validate_readers(&self) -> Result<()> {
+        let is_shared_memory = self.interface == Interface::SharedMemory;
+        ensure!(
+            !is_shared_memory || self.trace.is_none(),
+            "interface = \"shared-memory\" needs a generator, not a trace"
+        );
+        let Some(process_count) = self.reader_processes else { return Ok(()) };
+        ensure!(is_shared_memory, "reader_processes applies only to interface = \"shared-memory\"");
+        ensure!(
+            (1..=self.connections).contains(&process_count.into()),
+            "reader_processes = {process_count} is not in 1 to connections = {}",
+            self.connections
+        );
+        Ok(())
+    }
+
+    /// Returns the number of processes that attach to each compute for `shared-memory`.
+    pub fn count_reader_processes(&self) -> usize {
+        let default_count = DEFAULT_READER_PROCESSES.min(self.connections);
+        self.reader_processes.map_or(default_count, u32::from) as usize
     }
 
     fn validate_routing(&self) -> Result<()> {

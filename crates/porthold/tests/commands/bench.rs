@@ -93,6 +93,24 @@ fn runs_through_the_client_library_over_tls_and_reports_its_costs() {
 }
 
 #[test]
+fn runs_queries_in_attached_processes_through_a_restart_of_their_node() {
+    for (process_count, position) in [(2, "min"), (8, "latest")] {
+        let workspace = create_workspace(&format!(
+            "{CLUSTER}tls = true\n{PAYMENTS}interface = 'shared-memory'\nsessions = 4\n\
+             reader_processes = {process_count}\nposition = '{position}'\n\
+             [[fault]]\nat = '500ms'\naction = 'restart'\nnodes = ['replica-0']\ncold = true\n"
+        ));
+        let text = workspace.run("bench scenario.toml --json report.json");
+        assert!(text.contains(&format!("processes {}, cores", 2 * process_count)), "{text}");
+        let report = read_clean_report(&workspace);
+        assert_eq!(report["interface"], "shared-memory");
+        // Each of the two replicas gets 100 queries a second for 2 s.
+        assert!((340..460).contains(&report["queries"]["verified"].as_u64().unwrap()));
+        assert!(report["readers"]["cpu_seconds"].as_f64() > Some(0.0));
+    }
+}
+
+#[test]
 fn checks_pages_that_it_has_stored_and_rewrites() {
     let workspace = create_workspace(&format!(
         "{CLUSTER}page_count = 20_000\nretention = '1s'\nmax_staleness = '1s'\n\

@@ -1,0 +1,23 @@
+# `bench` through shared memory
+
+The main job needed a third interface, with the 512 sessions in processes that attach to the replica. The load threads could
+not be reused: they share the sessions' tokens, the clock and the history through one address space, and `chaos` must be
+able to kill a reader at any instruction without blinding the checker.
+
+## Design
+
+The options below were weighed by reasoning. Only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who commits | The coordinator's load threads, through the client library | The readers. A killed one would take the record of its open commits with it, and the model needs every commit. A replica's processes do not commit in the brief either |
+| Who generates queries | Each reader, from one schedule for its compute | A schedule for each process. With one session each, that is 512 separate queues at a utilization near 0.8, whose p99 is many service times. The other interfaces pool the sessions. Also a dispatcher in the coordinator, which adds a wake-up to each query and hides the generator from the readers' CPU |
+| How records arrive | A non-blocking pipe, in frames of 32 KiB. Under `chaos`, before each sleep | A ring in shared memory. It would save about one system call in 250 queries |
+
+The shared schedule is one word: the time of the last query taken. The next gap and query are drawn from a generator seeded with
+that time, and a compare-and-swap takes them. So the schedule follows from the seed, whichever process runs what, and a stopped process
+delays only the queries that it holds. An idle process holds one future query and sleeps until it is due, so 512 idle processes do not all wake for one query.
+
+The check is that of the other interfaces. A table of atomics holds each session's token, as the checker sees it and as the library tracks it,
+and its counts of started and ended commits, so a query still waits for its session's commits and must see them. Another word holds the highest snapshot
+that any process got from the compute, so promise P3 is checked across processes.
