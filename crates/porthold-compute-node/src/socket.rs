@@ -1,15 +1,16 @@
 //! A non-blocking socket under edge-triggered readiness, with optional TLS.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
+use std::task::Poll;
 use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use porthold_net::{ConnectionPermit, TrafficGuard};
-use rustls::ServerConnection;
+use porthold_net::{ConnectionPermit, TlsSession, TrafficGuard};
 use socket2::SockRef;
+use tokio::io::ReadBuf;
 
 /// A TCP stream that fails with `WouldBlock`, with no system call, until its next event.
 #[derive(Debug)]
@@ -28,6 +29,18 @@ impl TrackedStream {
         self.is_readable = length == buffer_length || self.has_peer_closed;
         self.read_bytes += length as u64;
     }
+
+    fn poll_send(&mut self, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        if !self.is_writable {
+            return Poll::Pending;
+        }
+        let poll = convert_would_block(match slices {
+            [bytes] => self.stream.write(bytes),
+            _ => SockRef::from(&self.stream).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL),
+        });
+        self.is_writable = poll.is_ready();
+        poll
+    }
 }
 
 impl Read for TrackedStream {
@@ -40,27 +53,12 @@ impl Read for TrackedStream {
     }
 }
 
-impl Write for TrackedStream {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if !self.is_writable {
-            return Err(ErrorKind::WouldBlock.into());
-        }
-        self.stream
-            .write(bytes)
-            .inspect_err(|error| self.is_writable = error.kind() != ErrorKind::WouldBlock)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 /// The transport of one connection.
 #[derive(Debug)]
 pub(crate) struct Socket {
     traffic: TrafficGuard,
     tcp: TrackedStream,
-    tls: Option<Box<ServerConnection>>,
+    tls: Option<Box<TlsSession>>,
     /// Last, so that it is released after the descriptor.
     pub(crate) permit: ConnectionPermit,
 }
@@ -70,7 +68,7 @@ impl Socket {
     pub(crate) fn new(
         stream: std::net::TcpStream,
         permit: ConnectionPermit,
-        tls: Option<Box<ServerConnection>>,
+        tls: Option<Box<TlsSession>>,
     ) -> Self {
         let stream = TcpStream::from_std(stream);
         let tcp = TrackedStream {
@@ -104,13 +102,12 @@ impl Socket {
 
     /// Returns whether [`receive`](Self::receive) can make progress before the next event.
     pub(crate) fn is_readable(&self) -> bool {
-        // rustls accepts no input while it holds plaintext, or after the peer's close_notify.
-        self.tcp.is_readable || self.tls.as_ref().is_some_and(|tls| !tls.wants_read())
+        self.tcp.is_readable || self.tls.as_ref().is_some_and(|tls| tls.has_read_result())
     }
 
     /// Returns whether everything that [`send`](Self::send) accepted has reached the kernel.
     pub(crate) fn is_flushed(&self) -> bool {
-        self.tls.as_ref().is_none_or(|tls| !tls.wants_write())
+        self.tls.as_ref().is_none_or(|tls| tls.is_flushed())
     }
 
     /// Returns how long ago the newest input arrived, or zero on a Unix socket. It is a system call.
@@ -141,7 +138,6 @@ impl Socket {
     /// Fills `buffer` with what has arrived. Returns `Some(0)` at the end of the stream, and `None`
     /// if there is no plaintext.
     pub(crate) fn receive(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
-        // rustls reads 4 KiB at a time.
         let (mut length, max_read_bytes) = (0, self.tcp.read_bytes + buffer.len() as u64);
         while length < buffer.len() && self.tcp.read_bytes < max_read_bytes && self.is_readable() {
             match self.receive_once(&mut buffer[length..])? {
@@ -155,20 +151,26 @@ impl Socket {
     /// As [`Self::receive`], with at most one system call.
     fn receive_once(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {
         let Some(tls) = &mut self.tls else {
-            return ignore_would_block(self.tcp.read(buffer));
+            return Ok(match convert_would_block(self.tcp.read(buffer))? {
+                Poll::Ready(length) => Some(length),
+                Poll::Pending => None,
+            });
         };
-        if tls.wants_read()
-            && ignore_would_block(tls.read_tls(&mut self.tcp))?.is_some()
-            && let Err(error) = tls.process_new_packets()
-        {
-            // The alert tells the client why, if the socket takes it.
-            let _ = tls.write_tls(&mut self.tcp);
-            return Err(io::Error::other(error));
-        }
-        match tls.reader().read(buffer) {
+        let mut buffer = ReadBuf::new(buffer);
+        let poll = tls.poll_read(&mut buffer, |buffer| {
+            let poll = convert_would_block(self.tcp.read(buffer.initialize_unfilled()));
+            poll.map_ok(|length| buffer.advance(length))
+        });
+        match poll {
+            Poll::Ready(Ok(true)) => Ok(Some(buffer.filled().len())),
+            Poll::Ready(Ok(false)) | Poll::Pending => Ok(None),
             // Requests are self-delimiting, so a missing close_notify cannot truncate one unseen.
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Some(0)),
-            result => ignore_would_block(result),
+            Poll::Ready(Err(error)) if error.kind() == ErrorKind::UnexpectedEof => Ok(Some(0)),
+            Poll::Ready(Err(error)) => {
+                // The alert tells the client why, if the socket takes it.
+                let _ = tls.poll_flush(|slices| self.tcp.poll_send(slices));
+                Err(error)
+            }
         }
     }
 
@@ -177,32 +179,33 @@ impl Socket {
         let mut sent_length = 0;
         loop {
             let rest = &bytes[sent_length..];
-            let result = match &mut self.tls {
-                Some(tls) if tls.wants_write() => tls.write_tls(&mut self.tcp).map(|_| 0),
+            let poll = match &mut self.tls {
+                Some(tls) if !tls.is_flushed() => {
+                    tls.poll_flush(|slices| self.tcp.poll_send(slices)).map_ok(|()| 0)
+                }
                 _ if rest.is_empty() => return Ok(sent_length),
-                Some(tls) => tls.writer().write(rest),
-                None => self.tcp.write(rest),
+                Some(tls) => Poll::Ready(tls.queue_plaintext(&[rest])),
+                None => self.tcp.poll_send(&[IoSlice::new(rest)]),
             };
-            match ignore_would_block(result)? {
-                Some(length) => sent_length += length,
-                None => return Ok(sent_length),
-            }
+            let Poll::Ready(length) = poll? else { return Ok(sent_length) };
+            sent_length += length;
         }
     }
 
     /// Ends the outgoing stream.
     pub(crate) fn shut_down_writes(&mut self) -> io::Result<()> {
         if let Some(tls) = &mut self.tls {
-            tls.send_close_notify();
+            tls.queue_close();
             self.send(&[])?;
         }
         self.tcp.stream.shutdown(std::net::Shutdown::Write)
     }
 }
 
-fn ignore_would_block(result: io::Result<usize>) -> io::Result<Option<usize>> {
+/// The socket's next event ends the wait, so no waker is registered.
+fn convert_would_block(result: io::Result<usize>) -> Poll<io::Result<usize>> {
     match result {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-        result => result.map(Some),
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Poll::Pending,
+        result => Poll::Ready(result),
     }
 }

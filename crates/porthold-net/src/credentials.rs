@@ -10,14 +10,14 @@ use porthold_config::{ClusterConfig, split_address};
 use porthold_core::{Error, Result};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::dialer::Dialer;
-use crate::{Socket, Stream, configure_socket, convert_unix_stream};
+use crate::tls::connect_tls;
+use crate::{Socket, Stream, TlsStream, configure_socket, convert_unix_stream};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_TOKEN_BYTES: usize = 16;
@@ -36,8 +36,8 @@ pub enum Access {
 pub struct Credentials {
     /// Highest access first.
     tokens: Vec<(Access, String)>,
-    connector: Option<TlsConnector>,
-    pub(crate) acceptor: Option<TlsAcceptor>,
+    connector: Option<Arc<ClientConfig>>,
+    pub(crate) acceptor: Option<Arc<ServerConfig>>,
     pub(crate) dialer: Dialer,
 }
 
@@ -199,13 +199,14 @@ impl Credentials {
             }
             let socket = timeout(tcp_timeout, self.dialer.connect(address)).await??;
             configure_socket(&socket)?;
-            let socket = Socket::new(socket);
+            let mut socket = Socket::new(socket);
             let Some(connector) = &self.connector else {
                 return Ok(Stream::Plain(socket));
             };
             let host = split_address(address).map_or(address, |(host, _)| host);
             let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-            Ok(Stream::Tls(Box::new(connector.connect(name, socket).await?.into())))
+            let session = connect_tls(connector.clone(), name, &mut socket).await?;
+            Ok(Stream::Tls(TlsStream { socket, session }))
         };
         timeout(HANDSHAKE_TIMEOUT, connect).await?
     }
@@ -245,33 +246,38 @@ fn build_provider() -> Arc<rustls::crypto::CryptoProvider> {
     // A server picks the strongest common group, whatever the order, and P-384 would take most of a
     // handshake's time. Every TLS 1.3 client has P-256.
     provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    // A server takes the client's first choice. AES-128 has 10 rounds to the 14 of AES-256, and is as
+    // strong as the key exchange.
+    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
 
-fn load_connector(directory: &Path) -> Result<TlsConnector> {
+fn load_connector(directory: &Path) -> Result<Arc<ClientConfig>> {
     let path = directory.join(Credentials::AUTHORITY_FILE);
     let mut roots = RootCertStore::empty();
     for certificate in read_certificates(&path)? {
         roots.add(certificate).map_err(|error| describe_file_error(&path, error))?;
     }
-    let config = ClientConfig::builder_with_provider(build_provider())
+    let mut config = ClientConfig::builder_with_provider(build_provider())
         .with_safe_default_protocol_versions()
         .map_err(|error| describe_file_error(&path, error))?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    Ok(Arc::new(config).into())
+    config.enable_secret_extraction = true;
+    Ok(Arc::new(config))
 }
 
-fn load_acceptor(directory: &Path) -> Result<TlsAcceptor> {
+fn load_acceptor(directory: &Path) -> Result<Arc<ServerConfig>> {
     let chain = read_certificates(&directory.join(Credentials::CERTIFICATE_FILE))?;
     let path = directory.join(Credentials::KEY_FILE);
     let key =
         PrivateKeyDer::from_pem_file(&path).map_err(|error| describe_file_error(&path, error))?;
-    let config = ServerConfig::builder_with_provider(build_provider())
+    let mut config = ServerConfig::builder_with_provider(build_provider())
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
         .map_err(|error| describe_file_error(&path, error))?;
-    Ok(Arc::new(config).into())
+    config.enable_secret_extraction = true;
+    Ok(Arc::new(config))
 }
 
 #[cfg(test)]

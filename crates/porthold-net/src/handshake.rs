@@ -3,12 +3,13 @@
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 
-use rustls::ServerConnection;
 use socket2::SockRef;
-use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 
-use crate::{ConnectionPermit, Credentials, Socket, Stream, configure_socket};
+use crate::tls::Handshake;
+use crate::{
+    ConnectionPermit, Credentials, Socket, Stream, TlsSession, TlsStream, configure_socket,
+};
 
 impl Credentials {
     /// Completes the server side of a connection, with TLS if the cluster uses it.
@@ -23,11 +24,10 @@ impl Credentials {
     ) -> io::Result<Stream> {
         let tls = self.run_handshake(&mut socket, permit).await?;
         let socket = Socket::new(socket);
-        let Some((tls, acceptor)) = tls.zip(self.acceptor.as_ref()) else {
-            return Ok(Stream::Plain(socket));
-        };
-        let stream = acceptor.accept_with(socket, |unused| *unused = *tls).await?;
-        Ok(Stream::Tls(Box::new(stream.into())))
+        Ok(match tls {
+            Some(session) => Stream::Tls(TlsStream { socket, session }),
+            None => Stream::Plain(socket),
+        })
     }
 
     /// Configures an accepted `socket`, and returns its TLS state if the cluster uses TLS. The key
@@ -40,28 +40,25 @@ impl Credentials {
         &self,
         socket: &mut TcpStream,
         permit: &ConnectionPermit,
-    ) -> io::Result<Option<Box<ServerConnection>>> {
+    ) -> io::Result<Option<Box<TlsSession>>> {
         configure_socket(socket)?;
         let Some(acceptor) = &self.acceptor else { return Ok(None) };
-        let tls = ServerConnection::new(acceptor.config().clone()).map_err(io::Error::other)?;
-        let handshake = permit.run_until_evicted(exchange_flights(Box::new(tls), socket, permit));
+        let handshake = Handshake::start_server(acceptor.clone())?;
+        let handshake = permit.run_until_evicted(exchange_flights(handshake, socket, permit));
         handshake.await.ok_or(ErrorKind::TimedOut)?.map(Some)
     }
 }
 
 async fn exchange_flights(
-    mut tls: Box<ServerConnection>,
+    mut handshake: Box<Handshake>,
     socket: &mut TcpStream,
     permit: &ConnectionPermit,
-) -> io::Result<Box<ServerConnection>> {
-    while tls.is_handshaking() {
-        let read = || tls.read_tls(&mut &*SockRef::from(&*socket));
-        if socket.async_io(Interest::READABLE, read).await? == 0 {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
+) -> io::Result<Box<TlsSession>> {
+    while handshake.get_state().is_handshaking() {
+        handshake.receive_input(socket).await?;
         let outcome;
-        if tls.negotiated_key_exchange_group().is_some() {
-            outcome = tls.process_new_packets();
+        if handshake.get_state().negotiated_key_exchange_group().is_some() {
+            outcome = handshake.process_input();
         } else {
             let turn = permit.wait_for_handshake_turn().await;
             // Serving clients that gave up in the queue would make the next ones give up too.
@@ -70,19 +67,14 @@ async fn exchange_flights(
             }
             let exchange_keys = move || {
                 let _turn = turn;
-                (tls.process_new_packets(), tls)
+                (handshake.process_input(), handshake)
             };
-            (outcome, tls) = tokio::task::spawn_blocking(exchange_keys).await?;
+            (outcome, handshake) = tokio::task::spawn_blocking(exchange_keys).await?;
         }
-        // After an error, this is the alert that tells the client why.
-        let mut flight = Vec::new();
-        while tls.wants_write() {
-            tls.write_tls(&mut flight)?;
-        }
-        socket.write_all(&flight).await?;
-        outcome.map_err(io::Error::other)?;
+        handshake.send_flight(socket).await?;
+        outcome?;
     }
-    Ok(tls)
+    handshake.into_session()
 }
 
 /// Asks the kernel, since the runtime may not have polled a new socket yet.

@@ -8,9 +8,8 @@ use std::task::{Context, Poll};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::UnixStream;
-use tokio_rustls::TlsStream;
 
-use crate::Socket;
+use crate::{Socket, TlsStream};
 
 /// An established connection. TLS buffers writes, so flush after the last write of a message.
 #[derive(Debug)]
@@ -18,7 +17,7 @@ pub enum Stream {
     /// Without TLS.
     Plain(Socket),
     /// After a TLS handshake.
-    Tls(Box<TlsStream<Socket>>),
+    Tls(TlsStream<Socket>),
 }
 
 impl Stream {
@@ -26,7 +25,7 @@ impl Stream {
     pub fn get_socket_mut(&mut self) -> &mut Socket {
         match self {
             Self::Plain(socket) => socket,
-            Self::Tls(stream) => stream.get_mut().0,
+            Self::Tls(stream) => &mut stream.socket,
         }
     }
 }

@@ -151,7 +151,7 @@ async fn skips_the_handshake_of_a_client_that_has_closed() {
 async fn exchanges_keys_in_one_round_trip_without_p384() {
     let server = start_secure_server(true, Limits::default()).await;
     let Stream::Tls(stream) = server.connect().await.0.into_inner() else { panic!("expected TLS") };
-    let group = stream.get_ref().1.negotiated_key_exchange_group().unwrap();
-    assert_ne!(group.name(), rustls::NamedGroup::secp384r1);
-    assert_eq!(stream.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+    let group = stream.get_ref().1.get_key_exchange_group().unwrap();
+    assert_ne!(group, rustls::NamedGroup::secp384r1);
+    assert_eq!(stream.get_ref().1.get_handshake_kind(), Some(rustls::HandshakeKind::Full));
 }

@@ -1,0 +1,28 @@
+# TLS that decrypts in place
+
+At 120,000 queries/s, TLS raised a replica's cost from 18.8 to 25.5 us a query on an Intel machine. The cipher took 2.3 us of that, and rustls's copies 2.7.
+Its connections read 4 KiB in a system call, decrypt in their own buffer, copy each record to a new allocation, and copy that to the reader. Nearly all of those bytes are fetched pages.
+
+| Option | Result |
+|---|---|
+| Kernel TLS | The test machines' kernel refuses it |
+| A 128 KiB buffer below rustls | No gain in a prototype: it trades system calls for a third copy |
+| aws-lc with AES-128 | 0.6 us in a prototype, for a much larger C dependency. `ring` has the same VAES code for AVX2, so only the cipher was changed |
+| rustls's unbuffered connections | Not built. In 0.23 they still copy each record to an allocation, from which the caller copies it |
+| **The interface that rustls offers to kernel TLS** | Chosen |
+
+After the handshake, `dangerous_into_kernel_connection` gives the keys and the object that derives the next ones. Each record is then encrypted and decrypted by the
+suite's own `MessageEncrypter` and `MessageDecrypter`, which build the nonce and the authenticated data and remove the padding. So no cryptography is written here.
+`porthold-net/src/tls` receives into the reader's buffer, decrypts there, and moves the plaintext over the headers while it is in the first-level cache. One `TlsSession` serves
+the client port, the library and the services' streams, and an idle one holds no buffer. A reader with less room than a record gets one copy.
+
+What rustls no longer does after the handshake, and the test that covers it:
+
+| Duty | Test |
+|---|---|
+| Framing and sequence numbers, for TLS 1.2 and 1.3 | `exchanges_data_and_closes_with_every_suite_in_both_roles`, against rustls's own connections |
+| A new key after 2^24 records, and on request | `follows_the_key_updates_of_either_end`, `stops_writing_once_a_key_of_tls12_is_used_up` |
+| Session tickets | `a_client_resumes_with_the_ticket_that_followed_its_handshake` |
+| Alerts, truncation, replay and misplaced messages | `refuses_records_out_of_order_and_messages_out_of_place`, `returns_no_byte_of_a_changed_record_or_of_any_later_one` |
+
+A client now prefers AES-128-GCM, which is as strong as the key exchange. A stock client still gets its own first choice.
