@@ -3,9 +3,9 @@
 # SKEW is the exponent of the keys' power-law popularity, and must not be 1.
 set -eu
 case "${1:-}" in
-  dependent-misses | read-after-commit | commit-bursts | wide-commits | scattered-steps) ;;
+  dependent-misses | read-after-commit | commit-bursts | wide-commits | scattered-steps | scattered-reports) ;;
   *)
-    echo "usage: $0 dependent-misses|read-after-commit|commit-bursts|wide-commits|scattered-steps [SEED [SKEW]]" >&2
+    echo "usage: $0 dependent-misses|read-after-commit|commit-bursts|wide-commits|scattered-steps|scattered-reports [SEED [SKEW]]" >&2
     exit 2
     ;;
 esac
@@ -16,6 +16,19 @@ function draw_popular_page() { return 1000000 + 20 * ((draw_rank(9000000) * 7919
 function draw_cold_page() { return 200000000 + draw_uniform(150000000) }
 # 92,000 pages in different extents, of which 200 are replaced each second.
 function draw_drifting_page() { return 1000000 + 97 * (((int(time_us / 5000) + draw_uniform(92000)) * 7919 + seed) % 3000017) }
+# As many pages, in runs of four, of which the newest are the most popular. 400 are replaced each second.
+function draw_recent_page() { rank = 4 * int(time_us / 10000) + 92000 - int(92000 * rand() ^ 2); return 1000000 + 131 * ((int(rank / 4) * 7919 + seed) % 1000003) + rank % 4 }
+# 1,000 pages that nothing else reads, in 25 steps: adjacent ones or scattered ones.
+function draw_report(  is_scan, first, step, count, steps) {
+  is_scan = rand() < 0.5
+  first = draw_cold_page()
+  for (step = 0; step < 25; step++) {
+    steps = steps (step > 0 ? ";" : "")
+    if (is_scan) steps = steps (first + 40 * step) "-" (first + 40 * step + 39)
+    else for (count = 0; count < 40; count++) steps = steps (count > 0 ? " " : "") draw_cold_page()
+  }
+  return steps
+}
 function print_row(session, node, op, pages) { printf "%d,%d,%s,%s,%s\n", time_us, session, node, op, pages }
 function print_payment(session, payee) { print_row(session, "primary", "commit", payee " " draw_cold_page()) }
 BEGIN {
@@ -45,6 +58,15 @@ BEGIN {
         pages = draw_drifting_page()
         for (count = 4 + draw_uniform(8); count > 0; count--) pages = pages ";" draw_drifting_page()
         print_row(session, "replica-" draw_uniform(8), "query", pages)
+      }
+    } else if (name == "scattered-reports") {
+      rate = 48000
+      if (rand() < 30 / 48) print_payment(session, draw_recent_page())
+      else if (rand() < 20 / 18000) print_row(200000 + session, "replica-" draw_uniform(12), "query", draw_report())
+      else {
+        pages = draw_recent_page()
+        for (count = 4 + draw_uniform(8); count > 0; count--) pages = pages ";" draw_recent_page()
+        print_row(session, "replica-" draw_uniform(12), "query", pages)
       }
     } else {
       rate = 20000

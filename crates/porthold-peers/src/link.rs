@@ -199,7 +199,7 @@ impl<'a> Driver<'a> {
         let mut opening = std::pin::pin!(opening);
         let connection = poll_fn(|context| {
             self.receive_reads(context);
-            self.expire_reads(context);
+            _ = self.expire_reads(context);
             opening.as_mut().poll(context)
         });
         let mut connection = connection.await.map_err(|_| describe_silence())??;
@@ -220,7 +220,10 @@ impl<'a> Driver<'a> {
         while connection.poll_flush(context)?.is_ready() && self.queue.has_unsent_reads() {
             self.queue.encode_frame(Instant::now(), connection.get_output());
         }
-        self.expire_reads(context);
+        if self.expire_reads(context) {
+            self.queue.encode_frame(Instant::now(), connection.get_output());
+            _ = connection.poll_flush(context)?;
+        }
         loop {
             let now = Instant::now();
             let mut next_check = now + SILENCE_TIMEOUT;
@@ -271,12 +274,14 @@ impl<'a> Driver<'a> {
         complete_reads(reads.map(|read| (read, Err(Error::Overloaded { retry_after_ms: 0 }))));
     }
 
-    /// Abandons the reads whose time has passed, and publishes the link's availability.
-    fn expire_reads(&mut self, context: &mut Context<'_>) {
+    /// Abandons the reads whose time has passed, and publishes the link's availability. Returns whether
+    /// the others need a probe.
+    fn expire_reads(&mut self, context: &mut Context<'_>) -> bool {
         if self.queue.is_empty() {
             self.read_timer.set(None);
         }
         let mut expired_reads = Vec::new();
+        let mut is_probe_due = false;
         while let Some(timer) = self.read_timer.as_mut().as_pin_mut()
             && timer.poll(context).is_ready()
         {
@@ -291,7 +296,8 @@ impl<'a> Driver<'a> {
             } else {
                 expiry.reads.iter().for_each(|_| self.health.record_read(true));
             }
-            self.read_timer.set(expiry.next_deadline.map(sleep_until));
+            self.read_timer.set(expiry.next_check.map(sleep_until));
+            is_probe_due |= expiry.is_probe_due;
             expired_reads.append(&mut expiry.reads);
         }
         self.link.set_availability(self.health.get_availability());
@@ -299,6 +305,7 @@ impl<'a> Driver<'a> {
             let need_lsn = read.request.not_modified_since;
             (read, Err(Error::Timeout { waiting_on: "peer".into(), need_lsn, have_lsn: Lsn(0) }))
         }));
+        is_probe_due
     }
 
     /// An error ends the connection.

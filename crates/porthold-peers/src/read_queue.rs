@@ -6,16 +6,21 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use porthold_cache::PageCopy;
-use porthold_core::{PageRequest, Sink};
+use porthold_core::{PageRequest, Priority, Sink};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::peer_reads::{MAX_FRAME_MESSAGES, PeerRequest};
 use tokio::time::Instant;
 
 /// The hedge delay is the time of a fetch, and at least this. A wait of that length at most doubles a miss.
 pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
-/// A peer that has acknowledged a read gets this many hedge delays to fetch the page. With fewer, the
-/// slowest fetches would be made twice.
-const FETCH_HEDGE_DELAYS: u32 = 4;
+/// No query waits for a prefetch, so it is not worth a second fetch.
+const MIN_PREFETCH_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// A peer that has acknowledged a read gets this many hedge delays to fetch the page, which is enough for
+/// almost every fetch. From then on it must answer probes.
+const FETCH_HEDGE_DELAYS: u32 = 2;
+/// The longest wait for a peer that answers them. Its fetch is then probably slow because the page service is,
+/// and a second one would add to that load (invariant 14).
+const MAX_HEDGE_DELAYS: u32 = 32;
 /// Bounds the ids from the oldest read in progress to the newest.
 const MAX_LENGTH: usize = 4096;
 
@@ -36,6 +41,11 @@ impl Read {
     ) -> Self {
         Self { request, may_fetch, sink, tag, started_at: Instant::now() }
     }
+
+    fn get_hedge_delay(&self, fetch_time: Duration) -> Duration {
+        let is_prefetch = self.request.priority == Priority::Prefetch;
+        fetch_time.max(if is_prefetch { MIN_PREFETCH_HEDGE_DELAY } else { MIN_HEDGE_DELAY })
+    }
 }
 
 /// A frame that has not been acknowledged.
@@ -52,8 +62,10 @@ pub(crate) struct Expiry {
     pub reads: Vec<Read>,
     /// Whether the peer has acknowledged nothing for a hedge delay, although it should have.
     pub is_peer_silent: bool,
-    /// The earliest deadline of the other reads.
-    pub next_deadline: Option<Instant>,
+    /// Whether only a probe can show that the peer is still working on the other reads.
+    pub is_probe_due: bool,
+    /// When to check those again.
+    pub next_check: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -145,23 +157,31 @@ impl ReadQueue {
         mut estimate_fetch_time: impl FnMut(&PageRequest) -> Duration,
     ) -> Expiry {
         let mut expiry = Expiry::default();
+        let oldest_send_time = self.get_oldest_send_time();
         for (id, slot) in (self.first_id..).zip(&mut self.reads) {
             let Some(read) = slot else { continue };
-            let hedge_delay = estimate_fetch_time(&read.request).max(MIN_HEDGE_DELAY);
-            let mut deadline =
-                read.request.deadline.min(read.started_at + FETCH_HEDGE_DELAYS * hedge_delay);
-            if id >= self.first_unacknowledged_id {
-                // A wide read takes several frames, which the peer answers in turn.
-                let waiting_since = self.acknowledged_at.unwrap_or(read.started_at);
-                let silence_deadline = waiting_since.max(read.started_at) + hedge_delay;
-                expiry.is_peer_silent |= now >= silence_deadline;
-                deadline = deadline.min(silence_deadline);
+            let hedge_delay = read.get_hedge_delay(estimate_fetch_time(&read.request));
+            let mut waiting_since = read.started_at;
+            let mut is_probe_due = false;
+            if id < self.first_unacknowledged_id {
+                waiting_since += FETCH_HEDGE_DELAYS * hedge_delay;
+                is_probe_due = oldest_send_time.is_none() && now >= waiting_since;
+                waiting_since = waiting_since.max(oldest_send_time.unwrap_or(now));
             }
+            // A wide read takes several frames, which the peer acknowledges in turn.
+            waiting_since = waiting_since.max(self.acknowledged_at.unwrap_or(waiting_since));
+            let silence_deadline = waiting_since + hedge_delay;
+            let last_deadline =
+                read.request.deadline.min(read.started_at + MAX_HEDGE_DELAYS * hedge_delay);
+            let deadline = silence_deadline.min(last_deadline);
             if now >= deadline {
+                expiry.is_peer_silent |= now >= silence_deadline;
                 expiry.reads.extend(slot.take());
-            } else {
-                expiry.next_deadline = Some(deadline.min(expiry.next_deadline.unwrap_or(deadline)));
+                continue;
             }
+            expiry.is_probe_due |= is_probe_due;
+            let check_at = if waiting_since > now { waiting_since.min(deadline) } else { deadline };
+            expiry.next_check = Some(check_at.min(expiry.next_check.unwrap_or(check_at)));
         }
         self.drop_ended_reads();
         expiry
