@@ -22,7 +22,9 @@ const TICKS_PER_TURNOVER: usize = 64;
 const MIN_AGE_TICKS: i64 = 4;
 /// The bonus in ticks, by weight and frequency. Weight 0 is LRU, except that scans go first.
 const BONUS_TICKS: [[i64; FREQUENCY_COUNT]; 3] =
-    [[i64::MIN, 0, 0, 0, 0], [i64::MIN, 0, 48, 64, 96], [i64::MIN, 0, 192, 384, 768]];
+    [[SCAN_BONUS, 0, 0, 0, 0], [SCAN_BONUS, 0, 48, 64, 96], [SCAN_BONUS, 0, 192, 384, 768]];
+/// Lower than any age can make up for.
+const SCAN_BONUS: i64 = -(1 << 56);
 pub(super) const WEIGHT_COUNT: usize = BONUS_TICKS.len();
 /// How many times faster a copy ages. See `journal/design/peer-reads.md`.
 const COPY_AGE_FACTOR: i64 = 32;
@@ -212,9 +214,8 @@ impl EvictionPolicy {
             let Some((&tick, _)) = queues.first_key_value() else { continue };
             let age = self.tick - tick;
             let age_factor = if class >= FIRST_COPY_CLASS { COPY_AGE_FACTOR } else { 1 };
-            let bonus =
-                BONUS_TICKS[self.weight][class % FREQUENCY_COUNT].saturating_mul(bonus_factor);
-            let rank = (age < MIN_AGE_TICKS, bonus.saturating_sub(age * age_factor));
+            let bonus = BONUS_TICKS[self.weight][class % FREQUENCY_COUNT] * bonus_factor;
+            let rank = (age < MIN_AGE_TICKS, bonus - age * age_factor);
             if rank < best_rank {
                 best_rank = rank;
                 choice = Some((class, tick));
