@@ -24,10 +24,14 @@ const PEER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub enum FaultAction {
     /// Sends `SIGKILL`.
     Kill,
+    /// Sends `SIGTERM`, and waits for the exit.
+    Stop,
     /// Spawns a stopped node.
     Start,
     /// Kills, then starts.
     Restart,
+    /// Stops computes, starts them cold, and waits until they serve.
+    Replace,
     /// Sends `SIGSTOP`.
     Pause,
     /// Sends `SIGCONT`.
@@ -103,7 +107,7 @@ impl Fault {
     }
 
     pub(crate) fn select_nodes(&self, config: &ClusterConfig) -> Result<Vec<NodeConfig>> {
-        use FaultAction::{Heal, Lag, Restart, Resume, Start, WipeCache, WipeDisk};
+        use FaultAction::{Heal, Lag, Replace, Restart, Resume, Start, WipeCache, WipeDisk};
         let action = self.action;
         if self.is_cold && !matches!(action, Start | Restart) {
             return Err(Error::Invalid(format!(
@@ -122,6 +126,7 @@ impl Fault {
         };
         let (roles, description): (&[_], _) = match action {
             WipeCache => (&[Role::Primary, Role::Replica], "wipe-cache applies to computes"),
+            Replace => (&[Role::Primary, Role::Replica], "replace applies to computes"),
             WipeDisk => (&[Role::Log, Role::Page], "wipe-disk applies to log and page nodes"),
             Lag if self.writes_filler() => (&[Role::Page], "lag with bytes applies to page nodes"),
             _ => return Ok(config.match_nodes(&patterns)?),
@@ -172,6 +177,14 @@ impl Cluster {
             Pause => Operation::Pause,
             Resume => Operation::Resume,
             WipeDisk => Operation::WipeDisk { is_forced },
+            Stop => {
+                self.refuse_unsupervised_nodes(&nodes).await?;
+                return self.terminate_nodes(&nodes).await;
+            }
+            Replace => {
+                self.refuse_unsupervised_nodes(&nodes).await?;
+                return self.replace_computes(&nodes).await;
+            }
             Isolate | Heal => {
                 return self.broadcast(&nodes, "/isolation", json!(action == Isolate)).await;
             }

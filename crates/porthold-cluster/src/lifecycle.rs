@@ -225,6 +225,27 @@ impl Cluster {
         }
     }
 
+    /// Stops `nodes` gracefully, and kills those that exceed their time to exit.
+    pub(crate) async fn terminate_nodes(&self, nodes: &[NodeConfig]) -> Result<()> {
+        let deadline = Instant::now() + self.config.settings.compute_shutdown_timeout();
+        let mut processes = self.call_supervisor(Operation::Terminate, nodes).await?;
+        // The supervisor runs one request at a time, so it must not do the waiting.
+        while nodes.iter().any(|node| processes.contains_key(&node.name)) {
+            sleep(POLL_INTERVAL).await;
+            let operation =
+                if Instant::now() < deadline { Operation::List } else { Operation::Kill };
+            processes = self.call_supervisor(operation, nodes).await?;
+        }
+        Ok(())
+    }
+
+    /// Stops the computes `nodes` gracefully, starts them cold, and returns once they serve.
+    pub(crate) async fn replace_computes(&self, nodes: &[NodeConfig]) -> Result<()> {
+        self.terminate_nodes(nodes).await?;
+        self.call_supervisor(Operation::Start { is_cold: true }, nodes).await?;
+        self.wait_until_running(nodes, Instant::now() + START_TIMEOUT).await
+    }
+
     /// Excludes other edits of the cluster file until the result is dropped, and reads it again.
     async fn lock_config(&mut self) -> Result<File> {
         // An edit replaces the file, and the supervisor holds the lock of the file's directory.
@@ -285,6 +306,7 @@ impl Cluster {
                 node.name
             )));
         }
+        self.terminate_nodes(std::slice::from_ref(&node)).await?;
         self.call_supervisor(Operation::Remove, std::slice::from_ref(&node)).await?;
         let mut config = ClusterConfig::clone(&self.config);
         config.nodes.retain(|other| other.name != node.name);

@@ -157,6 +157,10 @@ impl Supervisor {
             Operation::Start { is_cold } => self.start_nodes(nodes, false, is_cold)?,
             Operation::Restart { is_cold } => self.restart_nodes(nodes, is_cold)?,
             Operation::Kill => self.stop_nodes(nodes, Signal::KILL),
+            Operation::Terminate => {
+                self.signal_nodes(nodes, Signal::TERM);
+                self.signal_nodes(nodes, Signal::CONT);
+            }
             Operation::Pause => {
                 self.signal_nodes(nodes, Signal::STOP);
                 self.wait_for_nodes(nodes, SIGNAL_TIMEOUT, is_paused);

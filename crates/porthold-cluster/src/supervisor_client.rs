@@ -29,6 +29,8 @@ pub(crate) enum Operation {
         is_cold: bool,
     },
     Kill,
+    /// Sends `SIGTERM`, and does not wait.
+    Terminate,
     Pause,
     Resume,
     WipeDisk {

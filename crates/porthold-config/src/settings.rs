@@ -42,6 +42,9 @@ pub struct Settings {
     // Left out while it has its default, so that nodes of 0.4.0 can read the file.
     #[serde(skip_serializing_if = "Clone::clone")]
     pub peer_reads: bool,
+    /// How long a replica that shuts down keeps serving while the next owners take over its pages.
+    #[serde(with = "serde_duration", skip_serializing_if = "is_default_handover_timeout")]
+    pub handover_timeout: Duration,
     /// The last-written structure.
     pub last_written: LastWritten,
     /// Whether the log service answers per-page reads.
@@ -71,6 +74,20 @@ pub struct Settings {
     pub unix_socket_directory: Option<PathBuf>,
 }
 
+const DEFAULT_HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+
+fn is_default_handover_timeout(timeout: &Duration) -> bool {
+    *timeout == DEFAULT_HANDOVER_TIMEOUT
+}
+
+impl Settings {
+    /// Returns the time from `SIGTERM` to a node's exit, which a longer `handover_timeout` extends.
+    pub fn compute_shutdown_timeout(&self) -> Duration {
+        MIN_SHUTDOWN_TIMEOUT + self.handover_timeout.saturating_sub(DEFAULT_HANDOVER_TIMEOUT)
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
@@ -81,6 +98,7 @@ impl Default for Settings {
             prewarm: true,
             readahead: true,
             peer_reads: true,
+            handover_timeout: DEFAULT_HANDOVER_TIMEOUT,
             last_written: LastWritten::default(),
             log_page_reads: true,
             max_staleness: Duration::from_secs(5),

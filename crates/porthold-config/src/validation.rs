@@ -131,6 +131,7 @@ fn check_settings(settings: &Settings) -> Check {
     require!(!settings.max_staleness.is_zero(), "max_staleness=0s would refuse every MIN read");
     for (name, duration) in [
         ("max_staleness", settings.max_staleness),
+        ("handover_timeout", settings.handover_timeout),
         ("retention", settings.retention),
         ("log_retention", settings.log_retention),
     ] {

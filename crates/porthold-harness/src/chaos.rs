@@ -158,9 +158,10 @@ fn draw_round(
         let is_single_compute = nodes.len() == 1 && node.role.is_compute();
         let is_follower = nodes.iter().all(|node| node.name != writer);
         use FaultAction::{
-            Heal, Isolate, Kill, Pause, Restart, Resume, Start, WipeCache, WipeDisk,
+            Heal, Isolate, Kill, Pause, Replace, Restart, Resume, Start, Stop, WipeCache, WipeDisk,
         };
-        sequences.push(match rng.random_range(0..if is_single_compute { 10 } else { 8 }) {
+        let are_computes = nodes.iter().all(|node| node.role.is_compute());
+        sequences.push(match rng.random_range(0..if is_single_compute { 12 } else { 10 }) {
             0 => vec![create(start, Restart)],
             1 => vec![create(start, Pause), create(end, Resume)],
             2 => vec![create(start, Isolate), create(end, Heal)],
@@ -176,7 +177,9 @@ fn draw_round(
                 wiped.push(node);
                 vec![create(start, Kill), create(start, WipeDisk), create(end, Start)]
             }
-            8 | 9 => vec![
+            9 if are_computes => vec![create(start, Replace)],
+            8 | 9 => vec![create(start, Stop), create(end, Start)],
+            10 | 11 => vec![
                 create(start, Kill),
                 ScheduledFault::new(start, Action::CorruptCache, names.clone()),
                 ScheduledFault { cold: false, ..create(end, Start) },
@@ -211,8 +214,8 @@ mod tests {
                 }
             }
         }
-        // Seven actions on four roles, wipe-cache, wipe-disk and corrupt-cache on two, lag on three,
-        // and promote.
-        assert_eq!(seen.len(), 7 * 4 + 3 * 2 + 3 + 1, "{seen:?}");
+        // Eight actions on four roles, replace, wipe-cache, wipe-disk and corrupt-cache on two, lag on
+        // three, and promote.
+        assert_eq!(seen.len(), 8 * 4 + 4 * 2 + 3 + 1, "{seen:?}");
     }
 }

@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use porthold_cluster::FaultAction;
 use serde::Serialize;
 
-use crate::scenario::{Action, Scenario, ScheduledFault};
+use crate::scenario::{Scenario, ScheduledFault};
 
 /// The share of its earlier hit ratio at which a replica counts as warm.
 const WARM_SHARE: f64 = 0.95;
@@ -43,7 +42,7 @@ pub struct Recovery {
 /// Returns the time between samples of the nodes at the scenario time `now_us`.
 pub fn choose_sample_period_us(scenario: &Scenario, now_us: u64) -> u64 {
     let is_recent_start = |fault: &ScheduledFault| {
-        matches!(fault.action, Action::Fault(FaultAction::Start | FaultAction::Restart))
+        fault.action.starts_nodes()
             && (fault.at..fault.at + FINE_SAMPLING_DURATION)
                 .contains(&Duration::from_micros(now_us))
     };

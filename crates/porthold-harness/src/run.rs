@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use porthold_cluster::{Cluster, FaultAction};
+use porthold_cluster::Cluster;
 use porthold_config::Role;
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, broadcast};
@@ -28,7 +28,7 @@ use crate::protocol::classify_error;
 use crate::read_back::{ReadBack, read_back_pages, select_pages};
 use crate::recovery::choose_sample_period_us;
 use crate::report::{Report, RunResults};
-use crate::scenario::{Action, Interface, Scenario};
+use crate::scenario::{Interface, Scenario};
 use crate::shares::RunStart;
 use crate::shares::{Follower, check_shares};
 use crate::trace::Trace;
@@ -470,7 +470,7 @@ impl Bench {
         let config = self.cluster.config();
         let (computes, mut starts) = (list_computes(&config), Vec::new());
         for event in events {
-            if let Action::Fault(FaultAction::Start | FaultAction::Restart) = event.action
+            if event.action.starts_nodes()
                 && !event.nodes.is_empty()
                 && let Ok(nodes) = config.match_nodes(&event.nodes)
             {
@@ -487,6 +487,7 @@ impl Bench {
 
 fn create_statistics(scenario: &Scenario, end_us: u64) -> Statistics {
     Statistics::new(&scenario.workload, &scenario.list_interval_starts(end_us), end_us)
+        .with_first_start(scenario.find_first_start_us())
 }
 
 /// Returns the writer's visible LSN.

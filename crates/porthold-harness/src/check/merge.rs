@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use roaring::RoaringTreemap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -33,6 +34,17 @@ impl Merge for u64 {
 
     fn merge_from(&mut self, input: &mut &[u8]) -> Result<()> {
         *self += read_value::<u64>(input)?;
+        Ok(())
+    }
+}
+
+impl Merge for RoaringTreemap {
+    fn encode_into(&self, output: &mut Vec<u8>) {
+        self.serialize_into(output).expect("writing to a Vec cannot fail");
+    }
+
+    fn merge_from(&mut self, input: &mut &[u8]) -> Result<()> {
+        *self |= Self::deserialize_from(input)?;
         Ok(())
     }
 }
@@ -101,6 +113,7 @@ impl Statistics {
         self.unchecked_queries.encode_into(&mut output);
         self.measured.encode_into(&mut output);
         self.computes.encode_into(&mut output);
+        self.pages_since_start.encode_into(&mut output);
         self.seconds.iter().for_each(|group| group.encode_into(&mut output));
         self.intervals.iter().for_each(|(_, group)| group.encode_into(&mut output));
         output
@@ -112,6 +125,7 @@ impl Statistics {
         self.unchecked_queries.merge_from(input)?;
         self.measured.merge_from(input)?;
         self.computes.merge_from(input)?;
+        self.pages_since_start.merge_from(input)?;
         self.seconds.iter_mut().try_for_each(|group| group.merge_from(input))?;
         self.intervals.iter_mut().try_for_each(|(_, group)| group.merge_from(input))?;
         ensure!(input.is_empty(), "a share's statistics have {} extra bytes", input.len());

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hdrhistogram::Histogram;
+use roaring::RoaringTreemap;
 use serde::Serialize;
 use serde::ser::SerializeMap;
 
@@ -190,6 +191,10 @@ pub struct Statistics {
     pub intervals: Vec<(u64, Group)>,
     /// For each compute and real start time, when its first correct and fresh answer arrived.
     pub first_fresh_us: BTreeMap<(u16, u64), Option<u64>>,
+    /// The time of the first scripted start of nodes.
+    pub first_start_us: Option<u64>,
+    /// The pages that were read by the queries that ended after it.
+    pub pages_since_start: RoaringTreemap,
     /// Answered queries that an unsettled commit made impossible to check.
     pub unchecked_queries: u64,
     pub unsettled_commits: u64,
@@ -218,12 +223,19 @@ impl Statistics {
             seconds: vec![Group::default(); end_us.div_ceil(1_000_000) as usize],
             intervals: interval_starts_us.iter().map(|&start| (start, Group::default())).collect(),
             first_fresh_us: BTreeMap::new(),
+            first_start_us: None,
+            pages_since_start: RoaringTreemap::new(),
             unchecked_queries: 0,
             unsettled_commits: 0,
             filler_commits: 0,
             taken_over_commits: 0,
             commit_flags: Vec::new(),
         }
+    }
+
+    /// Makes it collect the pages that are read from `first_start_us` on.
+    pub fn with_first_start(self, first_start_us: Option<u64>) -> Self {
+        Self { first_start_us, ..self }
     }
 
     /// Adds the keys of `first_fresh_us` that it lacks. No later query of those starts may have been
@@ -269,6 +281,10 @@ impl Statistics {
             if settings.query_limits.is_exceeded(timing, is_verified) {
                 *tally.over_limit_by_second.entry(second).or_default() += 1;
             }
+        }
+        let end_us = timing.scheduled_us + timing.latency_us;
+        if self.first_start_us.is_some_and(|start_us| end_us >= start_us) {
+            self.pages_since_start.extend(record.slices.iter().map(|slice| slice.page));
         }
         if timing.failure.is_some() {
             return;

@@ -82,6 +82,8 @@ pub struct Report {
     pub error_examples: Vec<String>,
     pub faults: Vec<FaultEvent>,
     pub restarts: Vec<Restart>,
+    /// Missing unless a scripted fault starts nodes.
+    pub refill: Option<Refill>,
     /// The measured time, divided at each change of rate and each fault.
     pub intervals: Vec<Interval>,
     pub counters: BTreeMap<String, Counters>,
@@ -178,6 +180,19 @@ pub struct Restart {
     pub byte_counters: Counters,
     /// Missing if the hit ratio did not recover before the run ended.
     pub recovery: Option<Recovery>,
+}
+
+/// The time from the first scripted start of nodes to the end of the run.
+#[derive(Debug, Serialize)]
+pub struct Refill {
+    pub from_s: f64,
+    /// From the page service, by all replicas, prewarm included, from the start of that second.
+    pub fetches: u64,
+    /// The pages that queries read.
+    pub distinct_pages: u64,
+    pub fetches_per_page: f64,
+    /// The start of the second after the last in which a failed query was scheduled, or else `from_s`.
+    pub no_failures_from_s: f64,
 }
 
 #[derive(Debug, Serialize)]

@@ -9,8 +9,8 @@ use super::overhead::{QueryProfile, compute_overhead};
 use super::resources::{summarize_cpu, summarize_delay, summarize_machine, summarize_network};
 use super::stalls::find_stalls;
 use super::{
-    Cache, Commits, Generator, Interval, Queries, ReplicaLoad, Report, Restart, RunResults, Second,
-    compute_ratio,
+    Cache, Commits, Generator, Interval, Queries, Refill, ReplicaLoad, Report, Restart, RunResults,
+    Second, compute_ratio,
 };
 use crate::check::{COMMIT_LIMIT_US, FRESH_AGE_US, Group, Statistics, Violations};
 use crate::load::list_computes;
@@ -63,6 +63,7 @@ impl Report {
         });
         let commits = summarize_commits(&statistics, measured_s);
         let restarts = list_restarts(config, &statistics, &observations);
+        let refill = summarize_refill(&statistics, &observations.metrics);
         let timeline = list_seconds(statistics.seconds, &observations);
         let mut report = Self {
             name: scenario.name.clone().unwrap_or_default(),
@@ -102,6 +103,7 @@ impl Report {
             missing_shares,
             search: None,
             restarts,
+            refill,
             intervals: list_intervals(statistics.intervals, &observations),
             generator: Generator {
                 thread_count: observations.load_thread_count,
@@ -272,6 +274,24 @@ fn list_restarts(
         }
     };
     statistics.first_fresh_us.iter().map(describe_start).collect()
+}
+
+fn summarize_refill(statistics: &Statistics, metrics: &Metrics) -> Option<Refill> {
+    let start_us = statistics.first_start_us?;
+    let seconds = metrics.seconds.range(start_us / 1_000_000..);
+    let fetch_count: f64 = seconds
+        .map(|(_, it)| get_counter(&it.counters, Role::Replica, "cache_fetches_total"))
+        .sum();
+    let distinct_pages = statistics.pages_since_start.len();
+    let from_s = start_us as f64 / 1e6;
+    let last_failure = statistics.seconds.iter().rposition(|second| second.queries.failed > 0);
+    Some(Refill {
+        from_s,
+        fetches: fetch_count as u64,
+        distinct_pages,
+        fetches_per_page: compute_ratio(fetch_count, distinct_pages as f64),
+        no_failures_from_s: last_failure.map_or(from_s, |second| from_s.max(second as f64 + 1.0)),
+    })
 }
 
 fn list_intervals(groups: Vec<(u64, Group)>, observations: &Observations) -> Vec<Interval> {

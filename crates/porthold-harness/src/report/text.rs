@@ -302,6 +302,17 @@ impl Report {
             );
         }
         write_row(formatter, "", text)?;
+        if let Some(refill) = &self.refill {
+            let text = format!(
+                "{} fetches for {} distinct pages from {} s, {:.2} a page; no query failed from {} s",
+                refill.fetches,
+                refill.distinct_pages,
+                refill.from_s,
+                refill.fetches_per_page,
+                refill.no_failures_from_s
+            );
+            write_row(formatter, "refill", text)?;
+        }
         let mut maxima = BTreeMap::new();
         for (name, &value) in self.restarts.iter().flat_map(|restart| &restart.byte_counters) {
             let maximum = maxima.entry(name).or_insert(0);

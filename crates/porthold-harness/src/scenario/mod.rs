@@ -121,7 +121,19 @@ pub enum Action {
 impl Action {
     /// Returns whether this action leaves nodes in the state that `fault` does.
     pub fn causes(self, fault: FaultAction) -> bool {
-        self == Self::Fault(fault) || (self, fault) == (Self::HoldLag, FaultAction::Lag)
+        match self {
+            Self::HoldLag => fault == FaultAction::Lag,
+            Self::Fault(FaultAction::Stop) if fault == FaultAction::Kill => true,
+            _ => self == Self::Fault(fault),
+        }
+    }
+
+    /// Returns whether this action starts new processes.
+    pub fn starts_nodes(self) -> bool {
+        matches!(
+            self,
+            Self::Fault(FaultAction::Start | FaultAction::Restart | FaultAction::Replace)
+        )
     }
 }
 
@@ -329,6 +341,12 @@ impl Scenario {
             Some(trace) => trace.compute_end_us(self.workload.warmup),
             None => self.workload.compute_end_time().as_micros() as u64,
         }
+    }
+
+    /// Returns the time of the first scripted fault that starts nodes.
+    pub fn find_first_start_us(&self) -> Option<u64> {
+        let starts = self.faults.iter().filter(|fault| fault.action.starts_nodes());
+        starts.map(|fault| fault.at.as_micros() as u64).min()
     }
 
     /// Returns the end of the warm-up, and each later change of rate or fault before `end_us`.

@@ -246,11 +246,13 @@ pub async fn check_shares(
     let history_bytes = file.as_file().metadata()?.len();
     let interval_starts_us =
         Vec::from_iter(statistics.lock().intervals.iter().map(|entry| entry.0));
+    let first_start_us = statistics.lock().first_start_us;
     let mut previous_address = None;
     let checks = followers.iter_mut().filter(|follower| follower.link.is_ok()).map(|follower| {
         let source = previous_address.replace(follower.history_address);
         let interval_starts_us = interval_starts_us.clone();
-        let request = CheckRequest { history_bytes, source, interval_starts_us, end_us };
+        let request =
+            CheckRequest { history_bytes, source, interval_starts_us, first_start_us, end_us };
         async move {
             follower.check_queries(request, statistics).await.unwrap_or_else(|error| {
                 follower.mark_missing(bench, end_us, &error);

@@ -146,7 +146,8 @@ async fn check_queries(
     let query_path = bench.history.locate_queries(run_number, bench.share.index);
     let config = bench.cluster.config();
     let statistics =
-        Statistics::new(&scenario.workload, &request.interval_starts_us, request.end_us);
+        Statistics::new(&scenario.workload, &request.interval_starts_us, request.end_us)
+            .with_first_start(request.first_start_us);
     spawn_blocking(move || {
         let (checker, statistics) =
             (Checker::load(&[commit_path], &config)?, Mutex::new(statistics));

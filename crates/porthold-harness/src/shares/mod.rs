@@ -88,6 +88,7 @@ struct CheckRequest {
     /// The share to download it from. Without one, or if that fails, it comes from the coordinator.
     source: Option<SocketAddr>,
     interval_starts_us: Vec<u64>,
+    first_start_us: Option<u64>,
     end_us: u64,
 }
 

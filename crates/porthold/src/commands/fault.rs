@@ -12,7 +12,7 @@ use crate::arguments::Target;
 pub struct FaultArguments {
     #[command(flatten)]
     target: Target,
-    /// kill, start, restart, pause, resume, wipe-cache, wipe-disk, isolate, heal or lag
+    /// kill, stop, start, restart, replace, pause, resume, wipe-cache, wipe-disk, isolate, heal or lag
     action: FaultAction,
     /// Node names, with * as a wildcard
     #[arg(value_name = "NODE")]
