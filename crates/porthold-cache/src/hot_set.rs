@@ -49,6 +49,12 @@ impl Cache {
         HotSet { reused_count, pages: groups.concat() }
     }
 
+    /// Returns whether a read of the newest version of `page` would probably hit. It takes no lock, and
+    /// does not count as a use.
+    pub fn is_resident(&self, page: PageId) -> bool {
+        self.0.context.frames.is_hit(page)
+    }
+
     /// Returns the current status.
     pub fn get_status(&self) -> CacheStatus {
         let CacheState { pool, loads, .. } = &*self.0.state.lock();

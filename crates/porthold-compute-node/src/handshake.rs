@@ -73,7 +73,10 @@ impl Handshake {
                 arguments.expect_end()?;
                 // As in Redis, so that a script can wait for PONG before it reads.
                 port.compute.check_ready()?;
-                if let Some(cause) = port.check_health().isolation {
+                let health = port.check_health();
+                if health.is_stopping {
+                    return Err(Error::Unavailable("the node is shutting down".into()));
+                } else if let Some(cause) = health.isolation {
                     return Err(Error::Unavailable(format!("the node is {cause}")));
                 }
                 match message {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -27,6 +28,8 @@ pub(crate) struct Health {
     /// Whether the log has recently confirmed that this compute is the writer.
     pub(crate) is_primary: bool,
     pub(crate) isolation: Option<IsolationCause>,
+    /// Whether the node is shutting down. A replica still serves while it hands over its pages.
+    pub(crate) is_stopping: bool,
 }
 
 impl Health {
@@ -43,11 +46,35 @@ pub(crate) struct HealthMonitor {
     pages: Option<Arc<PageClient>>,
     /// When every shard last had a serving copy, or was down for the log too.
     page_contact: LastContact,
+    is_stopping: AtomicBool,
 }
 
 impl HealthMonitor {
     pub(crate) fn new(pages: Arc<PageClient>) -> Self {
-        Self { pages: Some(pages), page_contact: LastContact::default() }
+        Self { pages: Some(pages), ..Self::default() }
+    }
+
+    pub(crate) fn mark_stopping(&self) {
+        self.is_stopping.store(true, Ordering::SeqCst);
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::SeqCst)
+    }
+
+    /// Makes the compute an owner in `membership` while it is a replica that answers `PING` with `PONG`.
+    pub(crate) fn update_membership(&self, compute: &Compute, membership: &Membership) {
+        let is_serving = compute.check_ready().is_ok()
+            && !compute.get_status().is_primary
+            && self.check_health(compute).isolation.is_none();
+        membership.update_local_state(|state| match state {
+            _ if !is_serving => MemberState::Absent,
+            MemberState::Warming | MemberState::Ready if self.is_stopping() => {
+                MemberState::Draining
+            }
+            MemberState::Absent if !self.is_stopping() => MemberState::Warming,
+            _ => state,
+        });
     }
 
     /// Keeps the last contact with the page service current between health checks. A shard that is
@@ -79,7 +106,11 @@ impl HealthMonitor {
             Some(_) if compute.is_replay_behind() => Some(IsolationCause::ReplayBehind),
             Some(_) => (!self.check_pages()).then_some(IsolationCause::ShardUnreachable),
         };
-        Health { is_primary: confirmation.is_some_and(|last| last.is_writer), isolation }
+        Health {
+            is_primary: confirmation.is_some_and(|last| last.is_writer),
+            isolation,
+            is_stopping: self.is_stopping(),
+        }
     }
 
     /// Returns whether every shard has recently had a serving copy, or was down for the log too.
@@ -92,21 +123,14 @@ impl HealthMonitor {
     }
 }
 
-/// Makes the compute a member while it is a replica that answers `PING` with `PONG`.
+/// Keeps the compute's state in `membership` current.
 pub(crate) async fn announce_health(
     health: Arc<HealthMonitor>,
     compute: Compute,
     membership: Arc<Membership>,
 ) {
     loop {
-        let is_member = compute.check_ready().is_ok()
-            && !compute.get_status().is_primary
-            && health.check_health(&compute).isolation.is_none();
-        membership.set_local_state(if is_member {
-            MemberState::Ready
-        } else {
-            MemberState::Absent
-        });
+        health.update_membership(&compute, &membership);
         sleep(ANNOUNCE_INTERVAL).await;
     }
 }

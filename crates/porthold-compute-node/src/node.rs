@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use porthold_client::{LogClient, PageClient};
 use porthold_compute::{Compute, ComputeConfig, Explanation, Position, SharedMemoryConfig};
-use porthold_config::Role;
+use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Deadline, Error, Lsn, Result};
 use porthold_net::{FramedService, IsolationCause};
 use porthold_protocol::{
@@ -22,6 +21,7 @@ use crate::acceptor::bind_unix_socket;
 use crate::control::ControlCommand;
 use crate::health::{HealthMonitor, announce_health};
 use crate::local_readers::ReaderSocket;
+use crate::peers::handover::Handover;
 use crate::peers::membership::Membership;
 use crate::peers::reads::{PeerService, create_peer_client};
 use crate::port::NodeOptions;
@@ -32,8 +32,8 @@ use crate::{ClientPort, Limits, connect_relays};
 const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time that the port, and then the compute, gets to finish its work.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// With [`SHUTDOWN_TIMEOUT`] for the writer and the saving of the hot list, it fills a node's 10 s.
-const PORT_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(7500);
+/// The end of a node's time to exit: [`SHUTDOWN_TIMEOUT`] for the writer, and the saving of the hot list.
+const FINAL_SHUTDOWN_TIME: Duration = Duration::from_millis(2500);
 /// A candidate can win the election that follows its own resignation.
 const RESIGN_INTERVAL: Duration = Duration::from_millis(100);
 /// A read that waits this long for replay or the log is explained by its `TIMEOUT` error.
@@ -50,10 +50,11 @@ struct ComputeNode {
     membership: Arc<Membership>,
     /// Absent if `peer_reads` is off, or the open-file limit leaves them no descriptor.
     peers: Option<Arc<PeerService>>,
+    /// Absent if `peer_reads` is off.
+    handover: Option<Arc<Handover>>,
+    cluster: Arc<ClusterConfig>,
     /// Dropping it aborts them.
     _tasks: JoinSet<()>,
-    /// Distinguishes a requested stop of the compute from a failure.
-    is_shutting_down: AtomicBool,
     /// The prewarmer and its task, unless `prewarm` is off.
     prewarm: Option<(Arc<Prewarmer>, AbortHandle)>,
 }
@@ -85,7 +86,8 @@ pub async fn start_node_with(
     context: NodeContext,
     configure: impl FnOnce(&mut ComputeConfig),
 ) -> Result<Arc<dyn Node>> {
-    let NodeContext { cluster, node, transport, shared_memory_path, .. } = &context;
+    let NodeContext { node, transport, shared_memory_path, .. } = &context;
+    let cluster = &context.cluster;
     let mut unix_listener = None;
     if let Some(directory) = &cluster.settings.unix_socket_directory {
         let path = directory.join(format!("{}.sock", node.name));
@@ -111,7 +113,10 @@ pub async fn start_node_with(
     let compute = Compute::start_with_feed(config, log.clone(), relay.clone(), pages.clone())?;
     let peers =
         peer_client.map(|client| Arc::new(PeerService::new(&context, compute.clone(), client)));
-    let prewarmer = cluster.settings.prewarm.then(|| Prewarmer::new(&context, compute.clone()));
+    let prewarmer = cluster
+        .settings
+        .prewarm
+        .then(|| Prewarmer::new(&context, compute.clone(), membership.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
     let options = NodeOptions {
         identity: cluster.get_identity(),
@@ -136,6 +141,13 @@ pub async fn start_node_with(
     tasks.spawn(health.clone().watch_pages(log.clone()));
     tasks.spawn(membership.clone().run());
     tasks.spawn(announce_health(health.clone(), compute.clone(), membership.clone()));
+    let mut handover = None;
+    if cluster.settings.peer_reads {
+        let cache = compute.cache().clone();
+        let task = Arc::new(Handover::new(cache, cluster.clone(), membership.clone()));
+        tasks.spawn(task.clone().run());
+        handover = Some(task);
+    }
     Ok(Arc::new(ComputeNode {
         log,
         relay,
@@ -146,8 +158,9 @@ pub async fn start_node_with(
         health,
         membership,
         peers,
+        handover,
+        cluster: cluster.clone(),
         _tasks: tasks,
-        is_shutting_down: false.into(),
         prewarm,
     }))
 }
@@ -164,6 +177,9 @@ impl Node for ComputeNode {
         self.pages.collect_metrics(&mut metrics);
         self.port.collect_metrics(&mut metrics);
         self.membership.collect_metrics(&mut metrics);
+        if let Some(handover) = &self.handover {
+            handover.collect_metrics(&mut metrics);
+        }
         if let Some(peers) = &self.peers {
             peers.collect_metrics(&mut metrics);
         }
@@ -187,7 +203,7 @@ impl Node for ComputeNode {
     }
 
     fn describe_failure(&self) -> Option<String> {
-        let has_failed = self.compute.is_stopped() && !self.is_shutting_down.load(Ordering::SeqCst);
+        let has_failed = self.compute.is_stopped() && !self.health.is_stopping();
         let error = has_failed.then(|| self.compute.check_ready())?.err()?;
         Some(CallError::from(error).to_string())
     }
@@ -195,11 +211,8 @@ impl Node for ComputeNode {
     fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
         let node = nodes.iter().find(|node| node.name == self.compute.config().identity.name);
         let is_candidate = node.is_some_and(|node| ComputeConfig::is_node_candidate(node, nodes));
-        self.compute.set_candidate(is_candidate && !self.is_shutting_down.load(Ordering::SeqCst));
+        self.compute.set_candidate(is_candidate && !self.health.is_stopping());
         self.pages.add_copies(nodes);
-        if let Some((prewarmer, _)) = &self.prewarm {
-            prewarmer.set_nodes(nodes);
-        }
         self.membership.set_nodes(nodes);
     }
 
@@ -262,8 +275,15 @@ impl Node for ComputeNode {
 
     fn shut_down(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
-            self.is_shutting_down.store(true, Ordering::SeqCst);
+            let settings = &self.cluster.settings;
+            let port_deadline =
+                Deadline::now() + settings.compute_shutdown_timeout() - FINAL_SHUTDOWN_TIME;
+            self.health.mark_stopping();
             self.compute.set_candidate(false);
+            self.health.update_membership(&self.compute, &self.membership);
+            if let Some(handover) = &self.handover {
+                handover.wait_for_next_owners(settings.handover_timeout).await;
+            }
             // The port takes no new commit, so a long read must not keep a successor waiting.
             let release_role = async {
                 tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
@@ -273,7 +293,7 @@ impl Node for ComputeNode {
                 }
             };
             tokio::select! {
-                () = self.port.shut_down(Deadline::now() + PORT_SHUTDOWN_TIMEOUT) => {}
+                () = self.port.shut_down(port_deadline) => {}
                 () = release_role => {}
             }
             self.compute.shut_down(Deadline::now() + SHUTDOWN_TIMEOUT).await;

@@ -18,7 +18,7 @@ struct Body {
     deltas: Vec<i64>,
 }
 
-pub(super) fn encode_list(database: DatabaseId, pages: &[PageId]) -> Vec<u8> {
+pub(crate) fn encode_list(database: DatabaseId, pages: &[PageId]) -> Vec<u8> {
     let mut previous = 0;
     let compute_delta =
         |page: &PageId| page.0.wrapping_sub(std::mem::replace(&mut previous, page.0)) as i64;
@@ -26,7 +26,7 @@ pub(super) fn encode_list(database: DatabaseId, pages: &[PageId]) -> Vec<u8> {
     FORMAT.encode_file(database, &body)
 }
 
-pub(super) fn decode_list(cluster: &ClusterConfig, bytes: &[u8]) -> Result<Vec<PageId>> {
+pub(crate) fn decode_list(cluster: &ClusterConfig, bytes: &[u8]) -> Result<Vec<PageId>> {
     let body = Body::decode(FORMAT.decode_file(bytes, cluster.database)?)
         .map_err(|error| Error::Corrupt(format!("hot list: {error}")))?;
     let (mut page, page_count) = (0_u64, cluster.page_count);

@@ -3,7 +3,8 @@
 //! A list is only a hint. Its pages take the ordinary miss path, so no list can cause a wrong read,
 //! and every failure here is logged and skipped.
 
-mod list;
+pub(crate) mod list;
+mod loader;
 mod pacer;
 mod sources;
 
@@ -15,7 +16,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use porthold_compute::{CacheStatus, Compute, HotSet};
-use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_config::{ClusterConfig, Role};
 use porthold_core::{Error, PageId, Result};
 use porthold_net::{Transport, run_blocking};
 use porthold_protocol::HotListRequest;
@@ -24,12 +25,13 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::list::{encode_list, write_list};
-use self::pacer::{Pacer, Round};
+pub(crate) use self::loader::{LoadOptions, PacedLoader};
+use crate::peers::membership::{MemberState, Membership};
 
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
-/// Saving a large list takes a core for a second, which must not be a busy worker's.
-const PERIODIC_SAVE_NICENESS: i32 = 19;
+/// Listing a large cache takes a core for a second, which must not be a busy worker's.
+pub(crate) const BACKGROUND_NICENESS: i32 = 19;
 /// How often a failover candidate asks the primary for its list.
 const CANDIDATE_INTERVAL: Duration = Duration::from_secs(10);
 /// A start is delayed by up to this for each other replica, which may be starting too.
@@ -44,12 +46,8 @@ const MIN_REUSED_DIVISOR: usize = 32;
 
 #[derive(Default)]
 struct Counters {
-    loaded_lists: AtomicU64,
     invalid_lists: AtomicU64,
     saved_lists: AtomicU64,
-    backoffs: AtomicU64,
-    /// A gauge: the pages of the current list that are still to be loaded.
-    pending_pages: AtomicU64,
 }
 
 /// Saves, serves and loads the hot lists of one compute.
@@ -57,8 +55,7 @@ pub(crate) struct Prewarmer {
     compute: Compute,
     cluster: Arc<ClusterConfig>,
     name: String,
-    /// The nodes of the cluster file at its last reload.
-    nodes: parking_lot::Mutex<Vec<NodeConfig>>,
+    membership: Arc<Membership>,
     transport: Transport,
     path: PathBuf,
     start: Instant,
@@ -68,28 +65,30 @@ pub(crate) struct Prewarmer {
     listing: Mutex<Option<(Instant, Arc<HotSet>)>>,
     /// Held while the file is written.
     file_lock: Arc<Mutex<()>>,
+    loader: PacedLoader,
     counters: Counters,
 }
 
 impl Prewarmer {
-    pub(crate) fn new(context: &NodeContext, compute: Compute) -> Self {
+    pub(crate) fn new(
+        context: &NodeContext,
+        compute: Compute,
+        membership: Arc<Membership>,
+    ) -> Self {
         Self {
             compute,
             cluster: context.cluster.clone(),
             name: context.node.name.clone(),
-            nodes: context.cluster.nodes.clone().into(),
+            membership,
             transport: context.transport.clone(),
             path: context.data_directory.join(HOT_LIST_FILE_NAME),
             start: Instant::now(),
             is_loaded: false.into(),
             listing: Mutex::default(),
             file_lock: Arc::default(),
+            loader: PacedLoader::default(),
             counters: Counters::default(),
         }
-    }
-
-    pub(crate) fn set_nodes(&self, nodes: &[NodeConfig]) {
-        *self.nodes.lock() = nodes.to_vec();
     }
 
     /// Runs until it is cancelled. Cancel safe.
@@ -106,7 +105,7 @@ impl Prewarmer {
         let save_periodically = async {
             loop {
                 sleep(add_jitter(SAVE_INTERVAL)).await;
-                self.save_list(PERIODIC_SAVE_NICENESS).await;
+                self.save_list(BACKGROUND_NICENESS).await;
             }
         };
         tokio::join!(save_periodically, self.follow_primary());
@@ -116,10 +115,23 @@ impl Prewarmer {
         let other_count = self.cluster.list_nodes(Role::Replica).count().saturating_sub(1);
         let max_delay = (START_JITTER_PER_REPLICA * other_count as u32).min(MAX_START_JITTER);
         sleep(max_delay.mul_f64(rand::random())).await;
+        // The pages that other replicas hand over come first, and the owners are known by then.
+        while self.is_warming() {
+            sleep(READY_POLL_INTERVAL).await;
+        }
         if let Some(pages) = self.find_list().await {
             self.load_pages(&pages, false).await;
             tracing::info!(page_count = pages.len(), elapsed = ?self.start.elapsed(), "prewarmed");
         }
+    }
+
+    /// Returns whether this compute is a replica that has not yet taken over its pages.
+    fn is_warming(&self) -> bool {
+        let state = self.membership.get_local_state();
+        let is_replica = !self.compute.get_status().is_primary;
+        self.cluster.settings.peer_reads
+            && is_replica
+            && matches!(state, MemberState::Absent | MemberState::Warming)
     }
 
     /// Keeps the pages that the primary reuses in up to half of a candidate's cache.
@@ -138,31 +150,9 @@ impl Prewarmer {
     }
 
     /// Loads `pages` in order. Unless `may_evict`, it stops when the cache is full.
-    async fn load_pages(&self, mut pages: &[PageId], may_evict: bool) {
-        let cache = self.compute.cache();
-        let mut pacer = Pacer::new();
-        loop {
-            self.counters.pending_pages.store(pages.len() as u64, Relaxed);
-            let round_pages;
-            (round_pages, pages) = pages.split_at(pacer.round_pages().min(pages.len()));
-            let start = Instant::now();
-            if may_evict {
-                cache.load_pages(round_pages.iter().copied(), round_pages.len()).await;
-            } else {
-                cache.prewarm(round_pages.iter().copied(), round_pages.len()).await;
-            }
-            let CacheStatus {
-                capacity_pages, resident_pages, fetch_latency, is_overloaded, ..
-            } = cache.get_status();
-            if pages.is_empty() || (!may_evict && resident_pages >= capacity_pages) {
-                break;
-            }
-            let round = Round { elapsed: start.elapsed(), fetch_latency, is_overloaded };
-            self.counters.backoffs.fetch_add(pacer.record_round(round).into(), Relaxed);
-            sleep(add_jitter(pacer.delay())).await;
-        }
-        self.counters.pending_pages.store(0, Relaxed);
-        self.counters.loaded_lists.fetch_add(1, Relaxed);
+    async fn load_pages(&self, pages: &[PageId], may_evict: bool) {
+        let options = LoadOptions { may_evict, max_concurrency: usize::MAX };
+        self.loader.load_pages(self.compute.cache(), pages, options).await;
     }
 
     /// Writes the hot list to the data directory, unless that would replace a better one.
@@ -176,13 +166,10 @@ impl Prewarmer {
         let file_guard = self.file_lock.clone().lock_owned().await;
         let save = move || {
             let _file_guard = file_guard;
-            // On Linux it applies to this thread alone, and cannot be undone.
-            let _ = rustix::process::nice(niceness);
             write_list(&path, &encode_list(database, &cache.list_hot_pages().pages))
                 .map_err(|error| Error::Unavailable(format!("{}: {error}", path.display())))
         };
-        let result = run_blocking(|| std::thread::spawn(save).join().expect("saving panicked"));
-        match result.await {
+        match run_with_niceness(niceness, save).await.flatten() {
             Ok(()) => _ = self.counters.saved_lists.fetch_add(1, Relaxed),
             Err(error) => tracing::warn!(%error, "cannot save the hot list"),
         }
@@ -218,17 +205,30 @@ impl Prewarmer {
 
     pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
         let values = [
-            ("prewarm_loaded_lists_total", &self.counters.loaded_lists),
+            ("prewarm_loaded_lists_total", &self.loader.loaded_lists),
             ("prewarm_invalid_lists_total", &self.counters.invalid_lists),
             ("prewarm_saved_lists_total", &self.counters.saved_lists),
-            ("prewarm_backoffs_total", &self.counters.backoffs),
-            ("prewarm_pending_pages", &self.counters.pending_pages),
+            ("prewarm_backoffs_total", &self.loader.backoffs),
+            ("prewarm_pending_pages", &self.loader.pending_pages),
         ];
         output.extend(values.map(|(name, value)| (name.into(), value.load(Relaxed) as f64)));
     }
 }
 
 /// Draws a delay within 25% of `mean`, so that computes that started together do not stay in step.
-fn add_jitter(mean: Duration) -> Duration {
+pub(crate) fn add_jitter(mean: Duration) -> Duration {
     mean.mul_f64(rand::random_range(0.75..1.25))
+}
+
+/// Runs `work` on a new thread whose priority is lowered by `niceness`.
+pub(crate) async fn run_with_niceness<T: Send + 'static>(
+    niceness: i32,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    let run_work = move || {
+        // On Linux it applies to this thread alone, and cannot be undone.
+        let _ = rustix::process::nice(niceness);
+        work()
+    };
+    run_blocking(|| Ok(std::thread::spawn(run_work).join().expect("the work panicked"))).await
 }

@@ -1,6 +1,7 @@
 //! Where a compute gets a hot list: its own file, or another compute's admin port.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -19,43 +20,64 @@ const MAX_ASKED_REPLICAS: usize = 3;
 /// If other replicas are cold too, the page service has little to spare, and each takes only this
 /// share of its capacity from the primary's list. See `journal/design/prewarm.md`.
 const COLD_FLEET_DIVISOR: usize = 64;
+/// With peer reads, pages that other replicas own fill at most this share of the capacity.
+const COPY_DIVISOR: usize = 8;
 /// Covers listing and sending the pages of a 48 GB cache.
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Prewarmer {
     /// Returns the first list of: the compute's own, a warm replica's, the primary's.
     pub(super) async fn find_list(&self) -> Option<Vec<PageId>> {
+        let capacity_pages = self.compute.cache().get_status().capacity_pages;
         if let Some(pages) = self.read_own_list().await {
-            return Some(pages);
+            return self.apply_ownership(pages, capacity_pages / COPY_DIVISOR).await;
         }
         let primary = self.find_primary();
         let is_replica = |node: &&NodeConfig| {
             node.role.is_compute() && node.name != self.name && Some(*node) != primary.as_ref()
         };
-        let nodes = self.nodes.lock().clone();
+        let nodes = self.membership.list_computes();
         let replicas = nodes.iter().filter(is_replica);
         let replicas = replicas.choose_multiple(&mut rand::rng(), MAX_ASKED_REPLICAS);
-        let limit = self.compute.cache().get_status().capacity_pages;
         // The other role has other traffic, so the pages that it read once predict nothing.
         let is_reused_only = self.compute.get_status().is_primary;
         for replica in &replicas {
-            let request = HotListRequest { limit, is_reused_only };
+            let request = HotListRequest { limit: capacity_pages, is_reused_only };
             if let Some(pages) = self.fetch_list(replica, request).await {
-                return Some(pages);
+                return self.apply_ownership(pages, capacity_pages / COPY_DIVISOR).await;
             }
         }
-        let limit = if replicas.is_empty() { limit } else { limit / COLD_FLEET_DIVISOR };
-        self.fetch_list(&primary?, HotListRequest { limit, is_reused_only: true }).await
+        let limit =
+            if replicas.is_empty() { capacity_pages } else { capacity_pages / COLD_FLEET_DIVISOR };
+        let request = HotListRequest { limit, is_reused_only: true };
+        self.apply_ownership(self.fetch_list(&primary?, request).await?, 0).await
     }
 
-    /// Returns the log's writer, if it is another node of the cluster file.
+    /// If this replica shares the fleet's cache, returns its own `pages` first, and then up to
+    /// `max_copy_count` others, which their owners will serve.
+    async fn apply_ownership(
+        &self,
+        pages: Vec<PageId>,
+        max_copy_count: usize,
+    ) -> Option<Vec<PageId>> {
+        let view = Arc::clone(&self.membership.get_view());
+        if !self.cluster.settings.peer_reads || !view.get_local_state().is_current() {
+            return Some(pages);
+        }
+        let order_pages = move || {
+            let (mut owned_pages, copies): (Vec<_>, Vec<_>) =
+                pages.into_iter().partition(|&page| view.is_local_page(page));
+            owned_pages.extend(copies.into_iter().take(max_copy_count));
+            Ok(owned_pages)
+        };
+        run_blocking(order_pages).await.ok()
+    }
+
+    /// Returns the log's writer, if it is another known compute.
     pub(super) fn find_primary(&self) -> Option<NodeConfig> {
         let writer = self.compute.get_status().log.writer?;
-        self.nodes
-            .lock()
-            .iter()
-            .find(|node| node.name == writer.name && node.name != self.name)
-            .cloned()
+        let mut computes = self.membership.list_computes().into_iter();
+        computes.find(|node| node.name == writer.name && node.name != self.name)
     }
 
     async fn read_own_list(&self) -> Option<Vec<PageId>> {

@@ -26,7 +26,6 @@ use self::admin_server::AdminServer;
 use crate::process::{configure_server, listen_for_termination, refuse};
 
 const REBUILD_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct NodeArguments {
@@ -167,8 +166,9 @@ async fn serve_node(
     }
     tracing::info!("shutting down");
     server.mark_stopping();
-    if tokio::time::timeout(SHUTDOWN_TIMEOUT, role.shut_down()).await.is_err() {
-        tracing::warn!(timeout = ?SHUTDOWN_TIMEOUT, "exiting with work in progress");
+    let timeout = cluster.settings.compute_shutdown_timeout();
+    if tokio::time::timeout(timeout, role.shut_down()).await.is_err() {
+        tracing::warn!(?timeout, "exiting with work in progress");
     }
     Ok(())
 }

@@ -13,6 +13,7 @@ mod descriptors;
 mod embedding;
 mod faults;
 mod fixture;
+mod handover;
 mod late_attempts;
 mod lifecycle;
 mod log_disk;

@@ -56,7 +56,7 @@ fn cold_restart_keeps_the_memory_of_the_cache_and_none_of_its_pages() {
 
 #[test]
 fn cold_replica_loads_its_own_list_or_else_that_of_a_warm_peer() {
-    let workspace = Workspace::start_cluster("--replicas 3");
+    let workspace = Workspace::start_cluster("--replicas 3 --set peer_reads=false");
     workspace.commit_addition("primary", 2 * HOT_PAGES.start, 5);
     read_pages(&workspace, "replica-1", HOT_PAGES);
     workspace.run("fault restart replica-0 replica-2 --cold");
@@ -79,7 +79,7 @@ fn cold_replica_loads_its_own_list_or_else_that_of_a_warm_peer() {
 
 #[test]
 fn candidate_with_a_full_cache_loads_the_pages_that_the_primary_reuses() {
-    let workspace = Workspace::start_cluster("--replicas 1 --candidates 1");
+    let workspace = Workspace::start_cluster("--replicas 1 --candidates 1 --set peer_reads=false");
     let reused_pages = 10_000..10_100;
     read_pages(&workspace, "replica-0", 0..1200);
     for indexes in [reused_pages.clone(), HOT_PAGES, reused_pages.clone()] {

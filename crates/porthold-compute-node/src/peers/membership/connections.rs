@@ -10,10 +10,11 @@ use futures::{SinkExt, StreamExt};
 use porthold_core::{Error, Result};
 use porthold_net::{FramedConnection, FramedService, FramedServiceId, describe_connection_error};
 use prost::Message;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::Membership;
-use super::messages::{Announcement, ComputeAddress, MAX_MESSAGE_BYTES};
+use super::hot_lists::Outbox;
+use super::messages::{Announcement, ComputeAddress, ListChunk, MAX_MESSAGE_BYTES};
+use super::{HotList, Membership};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A compute that is silent for this long is absent.
@@ -24,6 +25,34 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// How often an announcement lists the computes, for those that are in neither's cluster file.
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);
+/// A chunk must arrive within `SILENCE_TIMEOUT`, also beside those of all other computes.
+const MAX_CHUNK_BYTES: usize = 32 << 10;
+/// A hot list has at most 5 bytes for each page of a cache.
+const MAX_LIST_BYTES: usize = 256 << 20;
+
+/// Removes the next chunk from `rest`, the unsent part of a list.
+fn take_chunk(rest: &mut Option<HotList>) -> Option<ListChunk> {
+    let HotList { id, is_for_warming, mut bytes } = rest.take()?;
+    let chunk_bytes = bytes.split_to(bytes.len().min(MAX_CHUNK_BYTES));
+    let is_last = bytes.is_empty();
+    if !is_last {
+        *rest = Some(HotList { id, is_for_warming, bytes });
+    }
+    Some(ListChunk { id, is_for_warming, bytes: chunk_bytes, is_last })
+}
+
+/// Adds `chunk` to `buffer`, and returns the list if it is complete.
+fn append_chunk(buffer: &mut Vec<u8>, chunk: ListChunk) -> Result<Option<HotList>> {
+    let ListChunk { id, is_for_warming, bytes, is_last } = chunk;
+    if buffer.len() + bytes.len() > MAX_LIST_BYTES {
+        return Err(Error::Corrupt(format!("a hot list exceeds {MAX_LIST_BYTES} bytes")));
+    }
+    buffer.extend_from_slice(&bytes);
+    if !is_last {
+        return Ok(None);
+    }
+    Ok(Some(HotList { id, is_for_warming, bytes: std::mem::take(buffer).into() }))
+}
 
 async fn run_with_timeout<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
     let describe = |_| Error::Unavailable(format!("no progress in {CONNECTION_TIMEOUT:?}"));
@@ -64,6 +93,7 @@ impl Membership {
         connection.codec_mut().max_body_bytes = MAX_MESSAGE_BYTES;
         send_message(&mut connection, &self.get_local_address()).await?;
         let name = self.directory.lock().get_node(index).name.clone();
+        let mut list_buffer = Vec::new();
         loop {
             let announcement = self.receive_announcement(index, &mut connection).await?;
             if announcement.name != name {
@@ -73,6 +103,12 @@ impl Membership {
                 )));
             }
             self.record_state(index, announcement.state());
+            self.hot_lists.record_acknowledgement(index, announcement.loaded_list_id);
+            if let Some(chunk) = announcement.list_chunk
+                && let Some(list) = append_chunk(&mut list_buffer, chunk)?
+            {
+                self.hot_lists.record_list(index, list);
+            }
             if !announcement.computes.is_empty() {
                 self.update_directory(|directory| directory.add_computes(announcement.computes));
             }
@@ -122,6 +158,9 @@ impl Membership {
         let _ = self.new_watchers.send(watcher_index);
         let name = self.get_local_address().name;
         let mut changes = self.subscribe();
+        let mut outbox = self.hot_lists.subscribe_outbox(watcher_index);
+        let mut last_list_id = 0;
+        let mut unsent_list = None;
         let mut next_listing_at = Instant::now();
         loop {
             // A replaced compute's predecessor may have become silent only since the last time.
@@ -130,19 +169,51 @@ impl Membership {
             }
             let state = self.get_local_state();
             let now = Instant::now();
-            let mut announcement =
-                Announcement { name: name.clone(), state: state.into(), ..Announcement::default() };
+            let Outbox { list, loaded_list_id } = outbox.borrow_and_update().clone();
+            let mut new_list = list.filter(|list| list.id != last_list_id);
+            if unsent_list.is_none()
+                && let Some(list) = new_list.take()
+            {
+                last_list_id = list.id;
+                unsent_list = Some(list);
+            }
+            let mut announcement = Announcement {
+                name: name.clone(),
+                state: state.into(),
+                computes: Vec::new(),
+                loaded_list_id,
+                list_chunk: take_chunk(&mut unsent_list),
+            };
             if now >= next_listing_at {
                 next_listing_at = now + LISTING_INTERVAL;
                 announcement.computes = self.directory.lock().list_contacted_computes(now);
             }
             send_message(&mut connection, &announcement).await?;
-            let wait_for_change = async {
-                while self.get_local_state() == state {
-                    changes.changed().await.expect("the sender is in self");
+            if unsent_list.is_none() && new_list.is_none() {
+                tokio::select! {
+                    () = sleep(HEARTBEAT_INTERVAL) => {}
+                    _ = outbox.changed() => {}
+                    _ = changes.wait_for(|()| self.get_local_state() != state) => {}
                 }
-            };
-            let _ = timeout(HEARTBEAT_INTERVAL, wait_for_change).await;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reassembles_lists_of_every_length_from_their_chunks() {
+        let mut buffer = Vec::new();
+        for length in [0, 1, MAX_CHUNK_BYTES, 2 * MAX_CHUNK_BYTES + 1] {
+            let bytes = (0..length).map(|index| (index % 251) as u8).collect();
+            let list = HotList { id: 7, is_for_warming: true, bytes };
+            let mut rest = Some(list.clone());
+            let chunks = std::iter::from_fn(|| take_chunk(&mut rest));
+            let lists = chunks.filter_map(|chunk| append_chunk(&mut buffer, chunk).unwrap());
+            assert_eq!(Vec::from_iter(lists), [list]);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The messages of a membership connection. Each is one frame of Protocol Buffers.
 
+use bytes::Bytes;
 use porthold_config::{NodeConfig, Role};
 use prost::Message;
 
@@ -28,6 +29,24 @@ pub(super) struct Announcement {
     /// The computes that it has recently heard from. Most announcements leave it empty.
     #[prost(message, repeated, tag = "3")]
     pub computes: Vec<ComputeAddress>,
+    /// The id of the watcher's last hot list that it has loaded, or 0.
+    #[prost(fixed64, tag = "4")]
+    pub loaded_list_id: u64,
+    #[prost(message, optional, tag = "5")]
+    pub list_chunk: Option<ListChunk>,
+}
+
+/// The next part of a [`HotList`](super::HotList). A list is sent whole before another starts.
+#[derive(Clone, PartialEq, Message)]
+pub(super) struct ListChunk {
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(bool, tag = "2")]
+    pub is_for_warming: bool,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub bytes: Bytes,
+    #[prost(bool, tag = "4")]
+    pub is_last: bool,
 }
 
 impl From<&NodeConfig> for ComputeAddress {

@@ -1,10 +1,11 @@
-//! Each compute's view of the ready replicas, with no coordinator.
+//! Each compute's view of the ready replicas, with no coordinator. See `journal/design/handover.md`.
 //!
 //! A compute **watches** every other one: it connects to its admin port, names itself, and then
 //! receives announcements of its state. So an added replica is discovered by all that it watches.
 
 mod connections;
 mod directory;
+mod hot_lists;
 mod messages;
 mod view;
 
@@ -22,6 +23,10 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::directory::Directory;
+pub(crate) use self::hot_lists::HotList;
+use self::hot_lists::HotLists;
+#[cfg(test)]
+pub(crate) use self::view::create_view;
 pub(crate) use self::view::{Member, MemberState, View};
 
 pub(crate) struct Membership {
@@ -34,6 +39,7 @@ pub(crate) struct Membership {
     changes: watch::Sender<()>,
     /// Notifies with the index of each compute that connects to this one.
     new_watchers: tokio::sync::broadcast::Sender<usize>,
+    pub(crate) hot_lists: HotLists,
 }
 
 /// A watch that misses a notification of `new_watchers` connects after its delay instead.
@@ -49,6 +55,7 @@ impl Membership {
             view: ArcSwap::default(),
             changes: watch::Sender::default(),
             new_watchers: tokio::sync::broadcast::Sender::new(NEW_WATCHER_QUEUE_LENGTH),
+            hot_lists: HotLists::default(),
         })
     }
 
@@ -59,7 +66,7 @@ impl Membership {
     }
 
     /// Returns a receiver that is notified after each change of the view or of the known computes.
-    /// While it is borrowed, as in the closure of `wait_for`, only [`Self::get_view`] may be called.
+    /// While it is borrowed, as in the closure of `wait_for`, only the view may be read.
     pub(crate) fn subscribe(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
     }
@@ -75,14 +82,23 @@ impl Membership {
     }
 
     pub(crate) fn get_local_state(&self) -> MemberState {
-        let directory = self.directory.lock();
-        directory.get_state(directory.local_index)
+        self.get_view().get_local_state()
     }
 
-    /// Sets the state that this compute announces.
-    pub(crate) fn set_local_state(&self, state: MemberState) {
-        let local_index = self.directory.lock().local_index;
-        self.record_state(local_index, state);
+    /// Replaces the state that this compute announces by the result of `update`.
+    pub(crate) fn update_local_state(&self, update: impl FnOnce(MemberState) -> MemberState) {
+        let mut directory = self.directory.lock();
+        let index = directory.local_index;
+        let state = update(directory.get_state(index));
+        if directory.record_state(index, state, Instant::now()) {
+            self.publish_view(&directory);
+        }
+    }
+
+    /// Makes this replica ready, if it is warming.
+    pub(crate) fn finish_warming(&self) {
+        use MemberState::{Ready, Warming};
+        self.update_local_state(|state| if state == Warming { Ready } else { state });
     }
 
     fn record_state(&self, index: usize, state: MemberState) {

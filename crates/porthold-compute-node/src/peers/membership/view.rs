@@ -55,7 +55,18 @@ impl Owners {
 
     #[inline]
     pub(crate) fn find_owner(&self, page: PageId) -> Option<&Member> {
-        self.ownership.find_owner(page, |_| true).map(|index| &self.members[index])
+        self.find_first(page, |_| true)
+    }
+
+    /// Returns the first member in rank for `page` that `is_eligible`.
+    #[inline]
+    pub(crate) fn find_first(
+        &self,
+        page: PageId,
+        is_eligible: impl Fn(&Member) -> bool,
+    ) -> Option<&Member> {
+        let index = self.ownership.find_owner(page, |index| is_eligible(&self.members[index]))?;
+        Some(&self.members[index])
     }
 }
 
@@ -88,6 +99,26 @@ impl View {
         self.members.iter().find(|member| member.index == index)
     }
 
+    pub(crate) fn get_state(&self, index: usize) -> MemberState {
+        self.find_member(index).map_or(MemberState::Absent, |member| member.state)
+    }
+
+    pub(crate) fn get_local_state(&self) -> MemberState {
+        let local_member = self.members.iter().find(|member| member.is_local);
+        local_member.map_or(MemberState::Absent, |member| member.state)
+    }
+
+    /// Returns the replicas that own pages, except this one.
+    pub(crate) fn list_other_owners(&self) -> impl Iterator<Item = &Member> {
+        self.current.members.iter().filter(|member| !member.is_local)
+    }
+
+    /// Returns whether this replica owns `page`.
+    #[inline]
+    pub(crate) fn is_local_page(&self, page: PageId) -> bool {
+        self.find_owner(page).is_some_and(|owner| owner.is_local)
+    }
+
     /// Returns the owner of `page`, unless no replica is ready.
     #[inline]
     pub(crate) fn find_owner(&self, page: PageId) -> Option<&Member> {
@@ -103,24 +134,26 @@ impl View {
     }
 }
 
+/// Returns the view of `replica-0`, given the state of each replica.
+#[cfg(test)]
+pub(crate) fn create_view(states: &[MemberState]) -> View {
+    let create_member = |(index, &state)| Member {
+        index,
+        name: format!("replica-{index}"),
+        admin_address: String::new(),
+        is_local: index == 0,
+        state,
+    };
+    let members = states.iter().enumerate().map(create_member);
+    View::new(members.filter(|member| member.state != MemberState::Absent).collect())
+}
+
 #[cfg(test)]
 mod tests {
     use MemberState::{Draining, Ready, Warming};
     use porthold_routing::ownership::{AffinityRouter, EXTENT_PAGE_COUNT};
 
     use super::*;
-
-    /// Returns the view of `replica-0`.
-    fn create_view(states: &[MemberState]) -> View {
-        let create_member = |(index, &state)| Member {
-            index,
-            name: format!("replica-{index}"),
-            admin_address: String::new(),
-            is_local: index == 0,
-            state,
-        };
-        View::new(states.iter().enumerate().map(create_member).collect())
-    }
 
     fn list_pages() -> impl Iterator<Item = PageId> {
         (0..500).map(|extent| PageId(extent * EXTENT_PAGE_COUNT))

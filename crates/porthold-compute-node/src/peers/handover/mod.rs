@@ -1,0 +1,72 @@
+//! Keeps the fleet's cache warm while replicas join, stop and die. See `journal/design/handover.md`.
+//!
+//! Each replica keeps sending every other one the hot pages that it owns and the other would take over.
+//! A replica loads those pages once it owns them. They take the ordinary miss path, which asks the
+//! previous owner if it still runs, so no list can cause a wrong read.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `partition` | Divides a replica's hot pages among the others |
+//! | `sender` | Sends the lists, and waits for the next owners at shutdown |
+//! | `schedule` | Which received lists are due |
+//! | `receiver` | Loads them |
+
+mod partition;
+mod receiver;
+mod schedule;
+mod sender;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use porthold_cache::Cache;
+use porthold_config::ClusterConfig;
+use tokio::sync::watch;
+
+use super::membership::{MemberState, Membership};
+use crate::prewarm::PacedLoader;
+
+pub(crate) struct Handover {
+    cache: Cache,
+    cluster: Arc<ClusterConfig>,
+    membership: Arc<Membership>,
+    loader: PacedLoader,
+    /// The id of the lists that were computed while this replica was draining.
+    final_list_id: watch::Sender<Option<u64>>,
+    sent_list_bytes: AtomicU64,
+}
+
+impl Handover {
+    pub(crate) fn new(
+        cache: Cache,
+        cluster: Arc<ClusterConfig>,
+        membership: Arc<Membership>,
+    ) -> Self {
+        Self {
+            cache,
+            cluster,
+            membership,
+            loader: PacedLoader::default(),
+            final_list_id: watch::Sender::default(),
+            sent_list_bytes: AtomicU64::default(),
+        }
+    }
+
+    /// Runs until it is cancelled.
+    pub(crate) async fn run(self: Arc<Self>) {
+        tokio::join!(self.send_lists(), self.load_lists());
+    }
+
+    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+        let is_warming = self.membership.get_local_state() == MemberState::Warming;
+        let values = [
+            ("handover_is_warming", is_warming.into()),
+            ("handover_pending_pages", self.loader.pending_pages.load(Relaxed)),
+            ("handover_backoffs_total", self.loader.backoffs.load(Relaxed)),
+            ("handover_sent_list_bytes_total", self.sent_list_bytes.load(Relaxed)),
+        ];
+        output.extend(values.map(|(name, value)| (name.into(), value as f64)));
+    }
+}

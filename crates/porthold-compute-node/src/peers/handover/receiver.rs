@@ -1,0 +1,100 @@
+//! Loads the pages that this replica takes over.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use porthold_cache::CacheStatus;
+use porthold_core::{PageId, Result};
+use porthold_net::run_blocking;
+use tokio::time::{Instant, sleep};
+
+use super::Handover;
+use super::partition::interleave_lists;
+use super::schedule::Schedule;
+use crate::peers::membership::{HotList, MemberState, View};
+use crate::prewarm::LoadOptions;
+use crate::prewarm::list::decode_list;
+
+const WARMING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A peer answers at once, so this bounds the time for which one batch of pages delays queries.
+const MAX_PEER_CONCURRENCY: usize = 64;
+
+impl Handover {
+    /// Loads each list that becomes due, and ends the warming of this replica.
+    pub(super) async fn load_lists(&self) {
+        let hot_lists = &self.membership.hot_lists;
+        let mut changes = self.membership.subscribe();
+        let mut arrivals = hot_lists.subscribe();
+        let mut schedule = Schedule::default();
+        loop {
+            changes.mark_unchanged();
+            let view = Arc::clone(&self.membership.get_view());
+            schedule.set_view(view.clone(), Instant::now());
+            let lists = schedule.select_lists(hot_lists.list_received());
+            if !lists.is_empty() {
+                // Another view has other owners. What is resident by then is not loaded again.
+                let is_changed =
+                    |_: &()| view.list_members() != self.membership.get_view().list_members();
+                tokio::select! {
+                    () = self.load_owned_pages(view.clone(), lists.clone()) => {}
+                    _ = changes.wait_for(is_changed) => continue,
+                }
+                for (index, list) in lists {
+                    schedule.record_load(index, list.id);
+                    hot_lists.acknowledge_list(index, list.id);
+                }
+                continue;
+            }
+            self.loader.pending_pages.store(0, Relaxed);
+            for index in schedule.take_expired_senders(Instant::now()) {
+                hot_lists.discard_received(index);
+            }
+            if schedule.is_warming_complete(Instant::now()) {
+                self.membership.finish_warming();
+            }
+            let is_warming = view.get_local_state() == MemberState::Warming;
+            tokio::select! {
+                _ = changes.changed() => {}
+                _ = arrivals.changed() => {}
+                () = sleep(if is_warming { WARMING_CHECK_INTERVAL } else { IDLE_CHECK_INTERVAL }) => {}
+            }
+        }
+    }
+
+    /// Loads the pages of `lists` that this replica owns in `view`. Cancel safe.
+    async fn load_owned_pages(&self, view: Arc<View>, lists: Vec<(usize, HotList)>) {
+        let is_from_peers = lists.iter().all(|(index, _)| view.find_member(*index).is_some());
+        let start = Instant::now();
+        let pages = match self.select_pages(view, lists).await {
+            Ok(pages) if pages.is_empty() => return,
+            Ok(pages) => pages,
+            Err(error) => return tracing::warn!(%error, "ignoring the hot lists of other replicas"),
+        };
+        let max_concurrency = if is_from_peers { MAX_PEER_CONCURRENCY } else { usize::MAX };
+        let options = LoadOptions { may_evict: true, max_concurrency };
+        self.loader.load_pages(&self.cache, &pages, options).await;
+        let elapsed = start.elapsed();
+        tracing::info!(page_count = pages.len(), is_from_peers, ?elapsed, "took over pages");
+    }
+
+    /// Returns the pages to load, hottest first. They evict at most half of the cache.
+    async fn select_pages(
+        &self,
+        view: Arc<View>,
+        lists: Vec<(usize, HotList)>,
+    ) -> Result<Vec<PageId>> {
+        let cache = self.cache.clone();
+        let cluster = self.cluster.clone();
+        run_blocking(move || {
+            let lists = lists.iter().map(|(_, list)| decode_list(&cluster, &list.bytes));
+            let is_missing = |page: &PageId| view.is_local_page(*page) && !cache.is_resident(*page);
+            let mut pages = interleave_lists(lists.collect::<Result<_>>()?, is_missing);
+            let CacheStatus { capacity_pages, resident_pages, .. } = cache.get_status();
+            pages.truncate(capacity_pages.saturating_sub(resident_pages) + resident_pages / 2);
+            Ok(pages)
+        })
+        .await
+    }
+}

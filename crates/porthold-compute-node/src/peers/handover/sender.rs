@@ -1,0 +1,131 @@
+//! Sends this replica's hot lists, and at shutdown waits until the next owners have loaded them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::Handover;
+use super::partition::partition_pages;
+use crate::peers::membership::{HotList, MemberState, View};
+use crate::prewarm::list::encode_list;
+use crate::prewarm::{BACKGROUND_NICENESS, add_jitter, run_with_niceness};
+
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// Listing a page takes up to 0.5 us, so refreshing takes at most 1% of a core.
+const REFRESH_INTERVAL_PER_PAGE: Duration = Duration::from_micros(50);
+const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(100);
+/// Replicas that start or stop together share one scan of the frames.
+const CHANGE_DELAY: Duration = Duration::from_millis(20);
+
+/// Returns whether the lists that were computed in `old_view` lack pages that move in `view`.
+fn needs_new_lists(old_view: &View, view: &View) -> bool {
+    let is_new_owner = |index| old_view.get_state(index) != view.get_state(index);
+    view.get_local_state() != old_view.get_local_state()
+        || view
+            .list_other_owners()
+            .any(|it| it.state == MemberState::Warming && is_new_owner(it.index))
+}
+
+impl Handover {
+    /// Sends new lists periodically, and at once when pages start to move from this replica.
+    pub(super) async fn send_lists(&self) {
+        let mut changes = self.membership.subscribe();
+        let mut listed_view = Arc::<View>::default();
+        loop {
+            let refresh_lists = async {
+                sleep(add_jitter(self.compute_refresh_interval(&listed_view))).await;
+                if listed_view.get_local_state() == MemberState::Draining {
+                    std::future::pending().await
+                }
+                self.publish_lists(BACKGROUND_NICENESS).await
+            };
+            let wait_for_change = async {
+                let is_changed =
+                    |_: &()| needs_new_lists(&listed_view, &self.membership.get_view());
+                let _ = changes.wait_for(is_changed).await;
+            };
+            listed_view = tokio::select! {
+                view = refresh_lists => view,
+                () = wait_for_change => {
+                    sleep(CHANGE_DELAY).await;
+                    self.publish_lists(0).await
+                }
+            };
+        }
+    }
+
+    fn compute_refresh_interval(&self, view: &View) -> Duration {
+        let page_count = self.cache.get_status().resident_pages as u32;
+        let member_count = view.list_members().len() as u32;
+        MIN_REFRESH_INTERVAL
+            .max(REFRESH_INTERVAL_PER_PAGE * page_count)
+            .max(REFRESH_INTERVAL_PER_MEMBER * member_count)
+    }
+
+    /// Computes and sends the lists of the current view, and returns that view. Cancel safe.
+    async fn publish_lists(&self, niceness: i32) -> Arc<View> {
+        let view = Arc::clone(&self.membership.get_view());
+        let id = rand::random_range(1..=u64::MAX);
+        let mut lists = BTreeMap::new();
+        if view.get_local_state() != MemberState::Absent
+            && view.list_other_owners().next().is_some()
+        {
+            let cache = self.cache.clone();
+            let database = self.cluster.database;
+            let view = view.clone();
+            let compute_lists = move || {
+                let lists = partition_pages(&view, &cache.list_hot_pages().pages);
+                BTreeMap::from_iter(lists.into_iter().map(|(index, pages)| {
+                    let is_for_warming = view.get_state(index) == MemberState::Warming;
+                    (
+                        index,
+                        HotList { id, is_for_warming, bytes: encode_list(database, &pages).into() },
+                    )
+                }))
+            };
+            lists = run_with_niceness(niceness, compute_lists).await.unwrap_or_default();
+        }
+        let byte_count: usize = lists.values().map(|list| list.bytes.len()).sum();
+        self.sent_list_bytes.fetch_add(byte_count as u64, Relaxed);
+        self.membership.hot_lists.publish_lists(lists);
+        if view.get_local_state() == MemberState::Draining {
+            self.final_list_id.send_replace(Some(id));
+        }
+        view
+    }
+
+    /// Waits up to `timeout` while this replica is draining, and an owner has not loaded its last list.
+    pub(crate) async fn wait_for_next_owners(&self, timeout: Duration) {
+        if tokio::time::timeout(timeout, self.wait_for_acknowledgements()).await.is_err() {
+            tracing::warn!(
+                ?timeout,
+                "the next owners will fetch the remaining pages from the page service"
+            );
+        }
+    }
+
+    async fn wait_for_acknowledgements(&self) {
+        let mut changes = self.membership.subscribe();
+        let mut arrivals = self.membership.hot_lists.subscribe();
+        let mut final_list_id = self.final_list_id.subscribe();
+        loop {
+            let view = Arc::clone(&self.membership.get_view());
+            let list_id = *final_list_id.borrow();
+            let hot_lists = &self.membership.hot_lists;
+            let is_loaded = |index| list_id.is_some_and(|id| hot_lists.is_acknowledged(index, id));
+            if view.get_local_state() != MemberState::Draining
+                || view.list_other_owners().all(|owner| is_loaded(owner.index))
+            {
+                return;
+            }
+            tokio::select! {
+                _ = changes.changed() => {}
+                _ = arrivals.changed() => {}
+                _ = final_list_id.changed() => {}
+            }
+        }
+    }
+}

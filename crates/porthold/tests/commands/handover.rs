@@ -1,0 +1,140 @@
+//! The fleet's cache while replicas stop, join and die.
+
+use std::collections::BTreeMap;
+
+use porthold_core::PageId;
+use porthold_routing::ownership::Ownership;
+
+use crate::fixture::{Workspace, retry_until_ok, send_http_get, wait_until};
+
+/// One page in each of this many extents. One cache holds them.
+const PAGE_COUNT: u64 = 600;
+/// Peers are used only if they are nearer than the page service.
+const FETCH_DELAY: &str = "--fetch-delay 100ms";
+const HANDED_OVER_METRIC: &str =
+    r#"cache_copy_reads_total{source="previous_owner",outcome="used"}"#;
+
+fn list_pages() -> impl Iterator<Item = PageId> {
+    (0..PAGE_COUNT).map(|number| PageId(1000 * number))
+}
+
+/// Returns the sum of each metric over the running replicas `names`.
+fn sum_metrics(workspace: &Workspace, names: &[&str]) -> BTreeMap<String, f64> {
+    let mut sums = BTreeMap::new();
+    for name in names {
+        let address = workspace.get_address(name, "admin_address");
+        let status: serde_json::Value =
+            serde_json::from_str(&send_http_get(&address, "/status", None).1).unwrap();
+        for (metric, value) in status["metrics"].as_object().unwrap() {
+            *sums.entry(metric.clone()).or_default() += value.as_f64().unwrap();
+        }
+    }
+    sums
+}
+
+/// Waits until `names` are the owners for each of them, and have no pages to take over.
+fn wait_until_settled(workspace: &Workspace, names: &[&str]) {
+    wait_until(|| {
+        let sums = sum_metrics(workspace, names);
+        sums["fleet_owners"] == names.len().pow(2) as f64
+            && sums["handover_is_warming"] + sums["handover_pending_pages"] == 0.0
+    });
+}
+
+/// Reads each page on its owner among `names`, and returns the number of misses.
+fn count_owner_misses(workspace: &Workspace, names: &[&str]) -> f64 {
+    let miss_count = sum_metrics(workspace, names)["cache_misses_total"];
+    let ownership = Ownership::new(names);
+    for (index, name) in names.iter().enumerate() {
+        let pages =
+            list_pages().filter(|&page| ownership.find_owner(page, |_| true) == Some(index));
+        let slices = String::from_iter(pages.map(|page| format!(" {page} 0 8")));
+        retry_until_ok(|| workspace.call(name, &format!("PAGE.READ TIMEOUT 9000{slices}")));
+    }
+    sum_metrics(workspace, names)["cache_misses_total"] - miss_count
+}
+
+/// Starts three replicas, each with the pages that it owns.
+fn start_warm_fleet(options: &str) -> Workspace {
+    let workspace =
+        Workspace::start_cluster(&format!("--replicas 3 --set prewarm=false {options}"));
+    let names = ["replica-0", "replica-1", "replica-2"];
+    wait_until_settled(&workspace, &names);
+    assert!(count_owner_misses(&workspace, &names) >= PAGE_COUNT as f64);
+    workspace
+}
+
+#[test]
+fn next_owners_take_over_every_page_when_replicas_are_replaced_added_and_removed() {
+    let workspace = start_warm_fleet(FETCH_DELAY);
+    workspace.commit_addition("primary", 7000, 5);
+    let steps: [(&str, &[&str]); 4] = [
+        ("fault replace replica-0", &["replica-0", "replica-1", "replica-2"]),
+        ("fault replace replica-1 replica-2", &["replica-0", "replica-1", "replica-2"]),
+        ("add-replica", &["replica-0", "replica-1", "replica-2", "replica-3"]),
+        ("remove-replica replica-0", &["replica-1", "replica-2", "replica-3"]),
+    ];
+    for (command, names) in steps {
+        workspace.run(command);
+        wait_until_settled(&workspace, names);
+        assert_eq!(count_owner_misses(&workspace, names), 0.0, "after {command}");
+    }
+    for name in steps[3].1 {
+        assert_eq!(workspace.read_number(name, 7000), 5);
+    }
+    assert!(sum_metrics(&workspace, steps[3].1)[HANDED_OVER_METRIC] > 0.0);
+}
+
+#[test]
+fn successors_load_the_pages_of_dead_owners_before_any_read() {
+    let workspace = start_warm_fleet(FETCH_DELAY);
+    // The second list from now was computed after the reads.
+    for name in ["replica-0", "replica-1", "replica-0", "replica-1"] {
+        let count_bytes = || sum_metrics(&workspace, &[name])["handover_sent_list_bytes_total"];
+        let byte_count = count_bytes();
+        wait_until(|| count_bytes() > byte_count);
+    }
+    workspace.run("fault kill replica-0 replica-1");
+    let names = ["replica-2"];
+    wait_until(|| sum_metrics(&workspace, &names)["cache_fetches_total"] >= PAGE_COUNT as f64);
+    wait_until_settled(&workspace, &names);
+    assert_eq!(count_owner_misses(&workspace, &names), 0.0);
+}
+
+#[test]
+fn stopping_replica_is_not_ready_but_serves_until_the_handover_timeout() {
+    // A handover of 200 pages takes five rounds, from either source.
+    let workspace =
+        start_warm_fleet("--fetch-delay 900ms --peer-delay 700ms --set handover_timeout=2s");
+    let admin_address = workspace.get_address("replica-1", "admin_address");
+    let mut stop = workspace.spawn("fault stop replica-1");
+    wait_until(|| send_http_get(&admin_address, "/ready", None).0 == 503);
+    let error = workspace.call("replica-1", "PING").unwrap_err();
+    assert!(error.starts_with("LOADING") && error.contains("shutting down"), "{error}");
+    workspace.call("replica-1", "PAGE.READ TIMEOUT 5000 0 0 0").unwrap();
+    assert!(stop.0.wait().unwrap().success());
+    let log =
+        std::fs::read_to_string(workspace.locate("porthold-data/logs/replica-1.log")).unwrap();
+    assert!(log.contains("will fetch the remaining pages"), "{log}");
+}
+
+#[test]
+fn prewarm_loads_few_pages_that_other_replicas_own() {
+    let workspace =
+        Workspace::start_cluster(&format!("--replicas 2 --set warm_restart=false {FETCH_DELAY}"));
+    let names = ["replica-0", "replica-1"];
+    wait_until_settled(&workspace, &names);
+    // As if it owned them all, so its saved list has every page.
+    count_owner_misses(&workspace, &names[..1]);
+    workspace.run("fault stop replica-0");
+    workspace.run("fault start replica-0");
+    workspace.wait_until_running("");
+    wait_until(|| sum_metrics(&workspace, &names[..1])["prewarm_loaded_lists_total"] > 0.0);
+    let ownership = Ownership::new(names);
+    let owned_count =
+        list_pages().filter(|&page| ownership.find_owner(page, |_| true) == Some(0)).count();
+    let copy_count =
+        sum_metrics(&workspace, &names[..1])["cache_prewarm_loads_total"] - owned_count as f64;
+    // An eighth of the cache, which has under 1,024 frames.
+    assert!((100.0..128.0).contains(&copy_count), "copy_count={copy_count}");
+}
