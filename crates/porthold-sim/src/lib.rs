@@ -22,6 +22,7 @@ mod process;
 mod queries;
 mod remote_log;
 mod remote_pages;
+mod remote_peers;
 mod remote_relays;
 mod restore;
 mod runner;

@@ -19,6 +19,7 @@ use crate::parameters::draw_cache_config;
 use crate::process::Process;
 use crate::remote_log::{RemoteLog, WriterSlot};
 use crate::remote_pages::RemotePages;
+use crate::remote_peers::PeerPort;
 use crate::remote_relays::RelayPort;
 use crate::world::{World, format_node_name};
 
@@ -30,8 +31,10 @@ pub(crate) struct Node {
     pub world: Arc<World>,
     pub log_link: Arc<Link>,
     pub page_link: Arc<Link>,
+    /// Carries peer reads too.
     pub relay_link: Arc<Link>,
     relay_port: Option<Arc<RelayPort>>,
+    peer_port: Option<Arc<PeerPort>>,
     pub is_paused: bool,
     writer_slot: WriterSlot,
 }
@@ -71,11 +74,18 @@ impl Node {
         let relay_port = (is_compute && world.parameters.has_relays).then(|| {
             RelayPort::open(world, node_index, log.clone(), relay_link.clone(), crashed.clone())
         });
+        let peer_port = (is_compute && world.parameters.has_copy_sources).then(|| {
+            PeerPort::open(world, node_index, log.clone(), relay_link.clone(), crashed.clone())
+        });
         let counts_records = !is_compute && !world.parameters.log_options.folds_page_changes;
         let tiers = CacheTiers::draw(world, counts_records);
         let engine = Arc::new(if is_compute {
             let mut config = world.parameters.draw_compute_config(context, node_index);
             config.copy_sources = tiers.sources;
+            if let Some(port) = &peer_port {
+                // First, because the other sources answer most misses.
+                config.copy_sources.splice(..0, port.create_sources());
+            }
             config.cache_observers = tiers.observers;
             trace!(context, "{node_name} starts with {config:?}");
             config.cache.shared_memory = shared_memory;
@@ -86,7 +96,11 @@ impl Node {
                 Some(port) => Compute::start_with_feed(config, log, port.relay.clone(), pages),
                 None => Compute::start(config, log, pages),
             };
-            Engine::Compute(compute.expect("valid config"))
+            let compute = compute.expect("valid config");
+            if let Some(port) = &peer_port {
+                port.serve_compute(compute.clone());
+            }
+            Engine::Compute(compute)
         } else {
             let (mut config, status) = (draw_cache_config(context), world.log.get_status());
             trace!(context, "{node_name} starts at lsn={} with {config:?}", status.end_lsn);
@@ -131,6 +145,7 @@ impl Node {
             page_link,
             relay_link,
             relay_port,
+            peer_port,
             is_paused: false,
             writer_slot,
         }
@@ -148,9 +163,14 @@ impl Node {
         let mut metrics = BTreeMap::new();
         self.engine.collect_metrics(&mut metrics);
         self.relay_port.iter().for_each(|port| port.relay.collect_metrics(&mut metrics));
+        self.peer_port.iter().for_each(|port| port.get_server().collect_metrics(&mut metrics));
         let is_counter = |name: &str| {
             name.ends_with("_total")
                 || name.contains("source=\"faulty\"")
+                || name.contains("source=\"peer\"")
+                    && !name.contains("invalid")
+                    && !name.contains("old")
+                || name.contains("source=\"previous_owner\",outcome=\"used\"")
                 || name.contains("source=\"observed\",outcome=\"used\"")
         };
         for (name, value) in metrics.into_iter().filter(|(name, _)| is_counter(name)) {

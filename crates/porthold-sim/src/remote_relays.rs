@@ -82,8 +82,10 @@ impl RelayNetwork for RemoteRelays {
                 Ordering::Equal => {}
             }
             let crashes = [self.crashed.clone(), port.crashed.clone()];
-            let (child_output, relay_input) = open_channel(&self.link, &port.link, crashes.clone());
-            let (relay_output, child_input) = open_channel(&port.link, &self.link, crashes);
+            let (child_output, relay_input) =
+                open_channel(&self.link, &port.link, crashes.clone(), damage_records);
+            let (relay_output, child_input) =
+                open_channel(&port.link, &self.link, crashes, damage_records);
             let accepted = Box::new(Socket(relay_output, relay_input));
             let relay = port.relay.clone();
             port.runtime.spawn(async move { relay.serve_child(accepted).await });
@@ -92,14 +94,16 @@ impl RelayNetwork for RemoteRelays {
     }
 }
 
-/// Returns the ends of one direction. Its messages in flight outlive their sender.
+/// Returns the ends of one direction. Its messages in flight outlive their sender, and each arrives as what
+/// `deliver` returns for it.
 ///
 /// A crash drops a process's sockets in an order that depends on process-wide task ids. Each of `crashes`
 /// is set just before, and wakes the channels in an order that depends only on the seed.
-fn open_channel(
+pub(crate) fn open_channel(
     from: &Arc<Link>,
     to: &Arc<Link>,
     crashes: [Arc<SetOnce<()>>; 2],
+    deliver: fn(&Link, Bytes) -> Vec<Bytes>,
 ) -> (mpsc::Sender<Bytes>, mpsc::Receiver<Bytes>) {
     let (input, mut sent) = mpsc::channel(4);
     let (delivered, output) = mpsc::channel(4);
@@ -115,7 +119,7 @@ fn open_channel(
                 }
                 from.wait_for_retransmission().await;
             }
-            for body in bodies.drain(..).flat_map(|body| damage_records(&from, body)) {
+            for body in bodies.drain(..).flat_map(|body| deliver(&from, body)) {
                 if delivered.send(body).await.is_err() {
                     return;
                 }
@@ -154,7 +158,7 @@ fn damage_records(link: &Link, body: Bytes) -> Vec<Bytes> {
 
 struct Socket(mpsc::Sender<Bytes>, mpsc::Receiver<Bytes>);
 
-fn describe_closed() -> Error {
+pub(crate) fn describe_closed() -> Error {
     Error::Unavailable("the connection was reset".into())
 }
 

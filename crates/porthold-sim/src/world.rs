@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::engine::Endpoint;
 use crate::parameters::Parameters;
 use crate::remote_pages::{COPY_COUNT, SHARD_COUNT};
+use crate::remote_peers::PeerPorts;
 use crate::remote_relays::RelayPorts;
 use crate::shared_memory::SharedMemory;
 
@@ -27,6 +28,7 @@ pub(crate) struct World {
     pub shared_memory: Option<Arc<SharedMemory>>,
     /// Shared by every history.
     pub relay_ports: RelayPorts,
+    pub peer_ports: PeerPorts,
     pub checker: Mutex<Checker>,
     /// How clients reach each node, or `None` while its process is down.
     pub endpoints: Mutex<Vec<Option<Endpoint>>>,
@@ -39,6 +41,7 @@ impl World {
             page_copies: create_page_copies(&log, &parameters),
             shared_memory: parameters.has_shared_memory.then(|| Arc::new(SharedMemory::new())),
             relay_ports: RelayPorts::default(),
+            peer_ports: PeerPorts::default(),
             checker: Mutex::new(Checker::new(context.clone(), log.clone(), &parameters)),
             endpoints: Mutex::new(vec![None; parameters.node_count]),
             context,
@@ -60,6 +63,7 @@ impl World {
             page_copies: create_page_copies(&log, &self.parameters),
             shared_memory: self.shared_memory.clone(),
             relay_ports: self.relay_ports.clone(),
+            peer_ports: self.peer_ports.clone(),
             checker: Mutex::new(self.checker.lock().restore(log.clone(), lsn)),
             endpoints: Mutex::new(vec![None; self.parameters.node_count]),
             context: self.context.clone(),

@@ -26,6 +26,7 @@ const EXPECTED_EVENTS: &str = "
     fault.restore restore.compute_stopped restore.empty_log snapshot.diverged
     restore.late_primary restore.unreachable_log restore.marked restore.read_in_gap
     restore.relay_of_older_history restore.relay_of_newer_history
+    peers.membership_change restore.peer_of_other_history
     fault.id_budget_full commit.id_budget_full expired.since expired.uuid_v7 refused.unissued_lsn
     expired.lsn_id forgotten.dated.ok forgotten.dated.conflict
     forgotten.dated.expired forgotten.undated.conflict forgotten.undated.ok
