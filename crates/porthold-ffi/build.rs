@@ -1,0 +1,6 @@
+//! Names the shared library's ABI version. The `Makefile` installs it under that name.
+
+fn main() {
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libporthold.so.0");
+    println!("cargo::rerun-if-changed=build.rs");
+}
