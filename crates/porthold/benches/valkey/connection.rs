@@ -12,16 +12,20 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 const LOAD_BATCH_PAGES: usize = 100;
 
 /// How a slice is read.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Command {
     Valkey,
     /// It cannot read part of a value, so each slice has its own key.
     Memcached,
     Min,
-    /// Hits are answered in order, so one tag serves for all.
+    /// The tag is the read's index in its batch.
     TaggedMin,
     Latest,
+    TaggedLatest,
 }
+
+/// A reply's tag if it has one, its slice, and its encoded length.
+type SliceReply<'a> = (Option<usize>, &'a [u8], usize);
 
 pub struct Connection {
     stream: Stream,
@@ -54,13 +58,16 @@ impl Connection {
         reads: &[(usize, Range<usize>)],
         pages: &[Vec<u8>],
     ) -> Result<()> {
-        reads.iter().try_for_each(|(page, range)| self.encode_read(*page, range))?;
+        for (index, (page, range)) in reads.iter().enumerate() {
+            self.encode_read(index, *page, range)?;
+        }
         self.stream.write_all(&self.output).await?;
         self.output.clear();
         let (command, mut offset) = (self.command, 0);
-        for (page, range) in reads {
+        for (index, (_, range)) in reads.iter().enumerate() {
             offset += loop {
-                if let Some((bytes, length)) = self.decode_reply(offset, range.len())? {
+                if let Some((tag, bytes, length)) = self.decode_reply(offset, range.len())? {
+                    let (page, range) = reads.get(tag.unwrap_or(index)).context("unknown tag")?;
                     let is_correct = *bytes == pages[*page][range.clone()];
                     ensure!(
                         is_correct,
@@ -97,18 +104,23 @@ impl Connection {
         Ok(())
     }
 
-    fn encode_read(&mut self, page: usize, range: &Range<usize>) -> Result<()> {
+    fn encode_read(&mut self, index: usize, page: usize, range: &Range<usize>) -> Result<()> {
         let output = &mut self.output;
         let (words, last_argument): (&[&str], _) = match self.command {
             Command::Memcached => {
                 return Ok(write!(output, "mg {} v\r\n", page * PAGE_SIZE + range.start)?);
             }
             Command::Valkey => (&["GETRANGE"], range.end - 1),
-            Command::Min => (&["PAGE.READ", "MIN", "0"], range.len()),
-            Command::TaggedMin => (&["TAG", "100", "PAGE.READ", "MIN", "0"], range.len()),
-            Command::Latest => (&["PAGE.READ", "LATEST"], range.len()),
+            Command::Min | Command::TaggedMin => (&["PAGE.READ", "MIN", "0"], range.len()),
+            Command::Latest | Command::TaggedLatest => (&["PAGE.READ", "LATEST"], range.len()),
         };
-        output.put_array_header(words.len() + 3);
+        if matches!(self.command, Command::TaggedMin | Command::TaggedLatest) {
+            output.put_array_header(words.len() + 5);
+            output.put_bulk(b"TAG");
+            output.put_bulk_number(index);
+        } else {
+            output.put_array_header(words.len() + 3);
+        }
         words.iter().for_each(|word| output.put_bulk(word.as_bytes()));
         for value in [page, range.start, last_argument] {
             output.put_bulk_number(value);
@@ -116,19 +128,27 @@ impl Connection {
         Ok(())
     }
 
-    /// Returns the slice in the reply at `offset` and the reply's length, once that is complete.
-    fn decode_reply(&self, offset: usize, slice_bytes: usize) -> Result<Option<(&[u8], usize)>> {
+    /// Returns the reply at `offset`, once that is complete.
+    fn decode_reply(&self, offset: usize, slice_bytes: usize) -> Result<Option<SliceReply<'_>>> {
         let input = &self.input[offset..];
         if self.command == Command::Memcached {
             let Some(end) = input.iter().position(|&byte| byte == b'\n') else { return Ok(None) };
             ensure!(input.starts_with(b"VA "), "memcached replied {}", input[..end].escape_ascii());
             let length = end + slice_bytes + 3;
-            return Ok(input.get(end + 1..length).map(|line| (&line[..slice_bytes], length)));
+            return Ok(input.get(end + 1..length).map(|line| (None, &line[..slice_bytes], length)));
         }
         let Some((reply, length)) = parse_reply(input)? else { return Ok(None) };
         let bytes = extract_bytes(reply).with_context(|| format!("unexpected reply {reply:?}"))?;
-        Ok(Some((bytes, length)))
+        let is_tagged = matches!(self.command, Command::TaggedMin | Command::TaggedLatest);
+        let tag = if is_tagged { Some(extract_tag(reply).context("no tag")?) } else { None };
+        Ok(Some((tag, bytes, length)))
     }
+}
+
+fn extract_tag(reply: Reply<'_>) -> Option<usize> {
+    let Reply::Array(mut elements) = reply else { return None };
+    let Reply::Integer(tag) = elements.next()? else { return None };
+    tag.try_into().ok()
 }
 
 /// Returns the bytes of a `GETRANGE` reply, or of a `PAGE.READ` reply's first slice.

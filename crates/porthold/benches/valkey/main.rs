@@ -3,18 +3,22 @@
 //! `cargo bench --bench valkey -- --valkey PATH --memcached PATH`. The servers hold the same pages in
 //! memory and take turns under the same closed-loop, Zipf-distributed load. Every reply is checked.
 
+mod commits;
 mod connection;
 
 use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use futures::future::try_join_all;
+use porthold_client::{Client, ClientOptions};
 use porthold_cluster::{Cluster, StartOptions};
 use porthold_config::ClusterSpec;
 use porthold_core::{PAGE_SIZE, PageId, fill_initial_page, set_thread_cpus};
@@ -23,6 +27,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::commits::run_commits;
 use crate::connection::{Command, Connection};
 
 const PAGE_COUNT: u64 = 50_000;
@@ -46,9 +51,15 @@ struct Arguments {
     /// Bytes in each read
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=8192))]
     slice_bytes: u16,
-    /// Requests that a connection sends at once
-    #[arg(long, value_delimiter = ',', default_value = "1,16")]
+    /// The primary's commits a second, during every server's runs
+    #[arg(long, default_value_t = 0)]
+    commits_per_second: u64,
+    /// Requests that each of 512 connections sends at once. With none, only 16 connections run
+    #[arg(long, num_args = 0.., value_delimiter = ',', default_value = "1,16")]
     depths: Vec<usize>,
+    /// The servers and commands to run [default: all]
+    #[arg(long, value_delimiter = ',')]
+    commands: Vec<Command>,
     /// The length of each run
     #[arg(long, default_value = "3s", value_parser = porthold_config::parse_duration)]
     duration: Duration,
@@ -192,28 +203,44 @@ async fn main() -> Result<()> {
     let memcached_options =
         ["-l", "127.0.0.1", "-u", "nobody", "-m", "8192", "-t", &thread_count, "-p"];
     let valkey = Peer::start(&arguments.valkey, &valkey_options).await?;
-    let memcached = Peer::start(&arguments.memcached, &memcached_options).await?;
-    let targets = [
-        (&valkey.address, valkey.pid, Command::Valkey),
-        (&memcached.address, memcached.pid, Command::Memcached),
-        (&replica.address, replica_pid, Command::Min),
-        (&replica.address, replica_pid, Command::TaggedMin),
-        (&replica.address, replica_pid, Command::Latest),
-    ];
-    for (address, _, command) in targets {
+    let mut memcached = None;
+    let mut targets = Vec::new();
+    let commands =
+        if arguments.commands.is_empty() { Command::value_variants() } else { &arguments.commands };
+    for &command in commands {
+        let (address, pid) = match command {
+            Command::Valkey => (&valkey.address, valkey.pid),
+            Command::Memcached => {
+                let peer = Peer::start(&arguments.memcached, &memcached_options).await?;
+                let peer = memcached.insert(peer);
+                (&peer.address, peer.pid)
+            }
+            _ => (&replica.address, replica_pid),
+        };
+        targets.push((address.clone(), pid, command));
         Connection::open(address, command).await?.load_pages(&pages, slice_bytes).await?;
     }
 
+    set_thread_cpus(&Vec::from_iter(CLIENT_CORES.end..core_count))?;
+    let commit_runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let cluster_file = directory.path().join("cluster/cluster.toml");
+    let client =
+        commit_runtime.spawn(Client::open(cluster_file, ClientOptions::default())).await??;
+    let commit_count = Arc::new(AtomicU64::new(0));
+    let commits_started_at = Instant::now();
+    commit_runtime.spawn(run_commits(client, arguments.commits_per_second, commit_count.clone()));
+
     println!("Thousands of verified reads/s of {slice_bytes} bytes, and the server's busy cores");
-    let headings = targets.map(|(_, _, command)| format!("{:>12}", format!("{command:?}")));
-    println!("connections depth{}", headings.concat());
+    let headings = commands.iter().map(|command| format!("{:>13}", format!("{command:?}")));
+    println!("connections depth{}", headings.collect::<String>());
     let multiplexed_shape = (SESSION_COUNT / SESSIONS_PER_CONNECTION, SESSIONS_PER_CONNECTION);
     let shapes = arguments.depths.iter().map(|&depth| (SESSION_COUNT, depth));
     let valkey_pid = Pid::from_raw(valkey.pid as i32).context("Valkey has pid=0")?;
     for (connection_count, depth) in shapes.chain([multiplexed_shape]) {
         for _ in 0..3 {
             print!("{connection_count:11} {depth:5}");
-            for (address, pid, command) in targets {
+            for &(ref address, pid, command) in &targets {
                 // Valkey's I/O threads keep spinning after their load has ended.
                 let signal = if command == Command::Valkey { Signal::CONT } else { Signal::STOP };
                 kill_process(valkey_pid, signal)?;
@@ -224,10 +251,14 @@ async fn main() -> Result<()> {
                 let rate = load.measure_rate()?;
                 let cores = (read_cpu_time(pid)? - start_cpu_time)
                     .div_duration_f64(WARM_UP + start.elapsed());
-                print!(" {:5.0} ({cores:.1})", rate / 1000.0);
+                print!(" {:6.0} ({cores:.1})", rate / 1000.0);
             }
             println!();
         }
     }
+    let commit_rate =
+        commit_count.load(Ordering::Relaxed) as f64 / commits_started_at.elapsed().as_secs_f64();
+    println!("beside {commit_rate:.0} successful commits/s");
+    commit_runtime.shutdown_background();
     Ok(running.stop().await?)
 }
