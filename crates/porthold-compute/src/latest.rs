@@ -1,27 +1,32 @@
 //! The wait of a linearizable read: for the log's end, and then for replay to reach it.
 //!
-//! The reads of one thread wait as a group, so the log monitor and replay wake one task for each
-//! thread instead of one for each read. See `journal/design/thread-per-core.md`.
+//! The reads of one thread wait as a group, so the log's reply and replay wake one task for each group
+//! instead of one for each read. See `journal/design/latest-reads.md`.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Lsn, Result};
 use thread_local::ThreadLocal;
 use tokio::sync::SetOnce;
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 
 use crate::shared::Shared;
 
 /// After this long, each read of a group continues alone, until its own deadline.
 const GROUP_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this long without the log's end, a group asks for a status too, which can find another leader.
+const STATUS_HEDGE_DELAY: Duration = Duration::from_millis(20);
 
 struct Group {
-    /// The status requests sent before the group was created. It uses a later one.
-    sent_round_count: u64,
+    /// Set before the group's request is sent. No read joins it afterwards (invariant 9).
+    is_closed: AtomicBool,
     deadline: Deadline,
+    /// Set only by the group's task.
     end_lsn: OnceLock<Lsn>,
     finished: SetOnce<()>,
 }
@@ -35,39 +40,60 @@ impl Shared {
     pub async fn wait_for_log_end(self: &Arc<Self>, deadline: Deadline) -> Result<()> {
         let group = self.join_group();
         let _ = timeout_at(deadline.min(group.deadline), group.finished.wait()).await;
-        self.catch_up(&group.end_lsn, deadline).await
+        let end_lsn = match group.end_lsn.get() {
+            Some(&lsn) => lsn,
+            // Boxing the rare path keeps a read's future small.
+            None => Box::pin(self.confirm_status(deadline, |status| status.end_lsn)).await?,
+        };
+        self.cache.wait_for_lsn(end_lsn, deadline).await
     }
 
-    /// Returns a group whose status request has not been sent yet (invariant 9).
+    /// Returns a group whose request has not been sent yet.
     fn join_group(self: &Arc<Self>) -> Arc<Group> {
+        let now = Deadline::now();
         let mut newest = self.latest_groups.0.get_or_default().lock();
-        let sent_round_count = self.monitor.count_sent_rounds();
-        newest.take_if(|group| group.sent_round_count != sent_round_count);
+        // The task of an expired group may belong to a runtime that no longer runs.
+        newest.take_if(|group| group.is_closed.load(Ordering::SeqCst) || now >= group.deadline);
         let start_group = || {
-            let deadline = Deadline::now() + GROUP_TIMEOUT;
-            let (end_lsn, finished) = Default::default();
-            let group = Arc::new(Group { sent_round_count, deadline, end_lsn, finished });
-            let (shared, own_group) = (self.clone(), group.clone());
-            tokio::spawn(async move {
-                // After a failure, each read finds the error by itself.
-                let _ = shared.catch_up(&own_group.end_lsn, deadline).await;
-                own_group.finished.set(()).expect("a group has one task");
+            let group = Arc::new(Group {
+                is_closed: AtomicBool::new(false),
+                deadline: now + GROUP_TIMEOUT,
+                end_lsn: OnceLock::new(),
+                finished: SetOnce::new(),
             });
+            tokio::spawn(self.clone().run_group(group.clone()));
             group
         };
         newest.get_or_insert_with(start_group).clone()
     }
 
-    /// Confirms a group's `end_lsn` unless that is done, and waits until it is visible.
-    async fn catch_up(&self, end_lsn: &OnceLock<Lsn>, deadline: Deadline) -> Result<()> {
-        let end_lsn = match end_lsn.get() {
-            Some(&lsn) => lsn,
-            None => {
-                // Boxing the rare path keeps a read's future small.
-                let lsn = Box::pin(self.confirm_status(deadline, |status| status.end_lsn)).await?;
-                *end_lsn.get_or_init(|| lsn)
+    /// After a failure, each read of `group` finds the error by itself.
+    async fn run_group(self: Arc<Self>, group: Arc<Group>) {
+        group.is_closed.store(true, Ordering::SeqCst);
+        self.feed.signal_demand();
+        if let Ok(end_lsn) = self.confirm_end(group.deadline).await {
+            group.end_lsn.set(end_lsn).expect("a group has one task");
+            if end_lsn > self.cache.visible_lsn() {
+                self.counters.delayed_latest_groups.fetch_add(1, Ordering::Relaxed);
+                self.feed.signal_demand();
+                let _ = self.cache.wait_for_lsn(end_lsn, group.deadline).await;
             }
+        }
+        self.counters.latest_groups.fetch_add(1, Ordering::Relaxed);
+        group.finished.set(()).expect("a group has one task");
+    }
+
+    /// Returns the log's end from a request that is sent after this call began.
+    async fn confirm_end(&self, deadline: Deadline) -> Result<Lsn> {
+        let mut end = self.feed.try_read_end().fuse();
+        let result = match timeout(STATUS_HEDGE_DELAY, &mut end).await {
+            Ok(Some(end_lsn)) => Ok(end_lsn),
+            _ => tokio::select! {
+                biased;
+                Some(end_lsn) = end => Ok(end_lsn),
+                result = self.confirm_status(deadline, |status| status.end_lsn) => result,
+            },
         };
-        self.cache.wait_for_lsn(end_lsn, deadline).await
+        self.divergence.check_result(result)
     }
 }

@@ -27,7 +27,6 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct LogMonitor {
     rounds: CachePadded<Rounds<(), Result<LogStatus>>>,
-    sent_round_count: CachePadded<AtomicU64>,
     last_status: CachePadded<Mutex<(LogStatus, Option<Error>)>>,
     last_epoch: AtomicU64,
     /// Notifies all waiters when `last_epoch` changes.
@@ -59,11 +58,6 @@ impl LogMonitor {
     /// Starts a round without waiting for the next periodic one.
     pub fn request_round(&self) {
         drop(self.rounds.join_round(()));
-    }
-
-    /// Returns a count that rises before each status request is sent.
-    pub fn count_sent_rounds(&self) -> u64 {
-        self.sent_round_count.load(Ordering::SeqCst)
     }
 }
 
@@ -163,7 +157,6 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
         // A timeout starts a periodic round.
         let round = timeout(interval, monitor.rounds.wait_for_round()).await;
         interval = config.status_interval;
-        monitor.sent_round_count.fetch_add(1, Ordering::SeqCst);
         let sent_at = shared.uptime.read();
         let result = shared.feed.read_status(Instant::now() + status_timeout).await;
         let duration = shared.uptime.measure_age(sent_at);

@@ -107,6 +107,9 @@ impl Compute {
         }
         let cache = self.cache();
         if let Position::Min(lsn) | Position::At(lsn) = position {
+            if lsn > cache.visible_lsn() {
+                self.shared.feed.signal_demand();
+            }
             cache.wait_for_lsn(lsn, deadline).await?;
             if let Some(snapshot) = self.try_snapshot(position)? {
                 return Ok(snapshot);

@@ -41,8 +41,8 @@ pub use initial_page::fill_initial_page;
 pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
 pub use lock::lock_spinning;
 pub use log_service::{
-    ChangedPages, CompactChangedPages, LogFeed, LogIndex, LogService, LogStatus, LogWriter,
-    PageChanges, PageChangesRequest, PageRecord, RecordSource, WriterIdentity,
+    ChangedPages, CompactChangedPages, DEMAND_DURATION, LogFeed, LogIndex, LogService, LogStatus,
+    LogWriter, PageChanges, PageChangesRequest, PageRecord, RecordSource, WriterIdentity,
 };
 pub use outcome::{
     CommitIdBatch, CommitIdEntry, CommitIdSearch, DatedIdSearch, IdAge, Outcome,

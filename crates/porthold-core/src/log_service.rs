@@ -13,6 +13,9 @@ use crate::{
     ShardBatch, Source,
 };
 
+/// How long a subscription's records are sent without batching after [`LogService::signal_demand`].
+pub const DEMAND_DURATION: Duration = Duration::from_millis(4);
+
 /// A request for the changes to `page` in `(after_lsn, through_lsn]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageChangesRequest {
@@ -228,6 +231,18 @@ pub trait LogService: LogIndex {
     /// Returns a linearizable status, by the deadline.
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>>;
 
+    /// Returns the `end_lsn` of a linearizable status, if the log has a faster way to confirm only that.
+    /// The caller bounds the wait, and after `None` calls [`Self::read_status`].
+    ///
+    /// It returns `None` if the epoch is not that of the last status, so a status precedes each new one.
+    fn try_read_end(&self) -> BoxFuture<'_, Option<Lsn>> {
+        Box::pin(future::ready(None))
+    }
+
+    /// Hints that a read waits for the newest subscription's records, so that they should not be batched
+    /// for [`DEMAND_DURATION`]. It never blocks, and may be called for every read.
+    fn signal_demand(&self) {}
+
     /// Streams durable records, without gaps, from the record boundary `start_lsn`.
     ///
     /// The stream reconnects by itself and buffers a bounded amount. It ends only after an error
@@ -338,10 +353,18 @@ pub trait LogService: LogIndex {
     }
 }
 
-/// The two calls that follow a log. Another source, such as a relay, can serve them in its place.
+/// The calls that follow a log. Another source, such as a relay, can serve them in its place.
 pub trait LogFeed: Send + Sync + 'static {
     /// As [`LogService::read_status`].
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>>;
+
+    /// As [`LogService::try_read_end`].
+    fn try_read_end(&self) -> BoxFuture<'_, Option<Lsn>> {
+        Box::pin(future::ready(None))
+    }
+
+    /// As [`LogService::signal_demand`].
+    fn signal_demand(&self) {}
 
     /// As [`LogService::subscribe`].
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>>;
@@ -350,6 +373,14 @@ pub trait LogFeed: Send + Sync + 'static {
 impl LogFeed for Arc<dyn LogService> {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
         LogService::read_status(&**self, deadline)
+    }
+
+    fn try_read_end(&self) -> BoxFuture<'_, Option<Lsn>> {
+        LogService::try_read_end(&**self)
+    }
+
+    fn signal_demand(&self) {
+        LogService::signal_demand(&**self);
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {

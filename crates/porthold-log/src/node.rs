@@ -90,13 +90,13 @@ pub async fn start_node_with_options(
         options,
         name: node.name,
         id,
+        process_id: rand::random(),
         peers,
         storage: Default::default(),
         consensus: Default::default(),
         restore_mark_ids: Default::default(),
         foreign_incarnation: foreign_incarnation.into(),
         committed_lsn: Default::default(),
-        awaited_lsn: Default::default(),
         subscribers: Default::default(),
         shard_subscribers: Default::default(),
         shard_cache: Default::default(),
@@ -128,9 +128,9 @@ pub async fn start_node_with_options(
     let routes = service::create_routes(&shared);
     // The port outlives a failure, so that clients learn its reason.
     let (port_shared, port_stop) = (shared.clone(), CancellationToken::new());
-    let service = Some(page_reads.create_service());
+    let services = [page_reads.create_service(), service::create_end_service(&shared)];
     tokio::spawn(port_stop.clone().run_until_cancelled_owned(async move {
-        if let Err(error) = port_shared.transport.serve(listener, routes, service).await {
+        if let Err(error) = port_shared.transport.serve(listener, routes, services).await {
             port_shared.fail(error);
         }
     }));

@@ -59,6 +59,11 @@ impl Observations {
         self.reported_at.lock().get(name).unwrap_or(&self.started_at).elapsed()
     }
 
+    /// Returns the highest LSN that a log node has seen committed, unless a client's position is unverified.
+    pub fn get_verified_lsn(&self) -> Option<u64> {
+        self.unverified.lock().is_empty().then_some(self.replicated_lsn.load(Ordering::SeqCst))
+    }
+
     /// Returns the highest LSN that is known to have been committed, in whichever history.
     pub fn get_highest_lsn(&self) -> u64 {
         let replicated_lsn = self.replicated_lsn.load(Ordering::SeqCst);

@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     pub name: String,
     /// The Raft id: one more than the node's index among the log nodes of the cluster file.
     pub id: u64,
+    /// Random.
+    pub process_id: u64,
     /// The other log nodes, by Raft id.
     pub peers: BTreeMap<u64, NodeConfig>,
     /// Set once the disk has been read.
@@ -46,15 +48,14 @@ pub(crate) struct Shared {
     pub foreign_incarnation: Mutex<Option<Incarnation>>,
     pub index: PageIndex,
     pub committed_lsn: watch::Sender<Lsn>,
-    /// The end that the last ReadIndex round returns. A compute's reads wait for its records.
-    pub awaited_lsn: watch::Sender<Lsn>,
     /// Follows `committed_lsn` at a limited rate. Each subscription to records holds one receiver.
     pub subscribers: watch::Sender<Lsn>,
     /// The same for the subscriptions to one shard.
     pub shard_subscribers: watch::Sender<Lsn>,
     pub shard_cache: ShardCache,
     pub flow_control: FlowControl,
-    /// The Raft term in memory, which may be ahead of the manifest's.
+    /// The Raft term in memory, which may be ahead of the manifest's. It rises before any message of
+    /// the new term is sent (invariant 9).
     pub term: AtomicU64,
     /// The Raft id of the leader, or 0 if none is known.
     pub leader_id: AtomicU64,

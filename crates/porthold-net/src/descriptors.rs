@@ -86,8 +86,15 @@ impl DescriptorBudget {
         // A compute that forwards commits has one more to each of the others.
         let compute_count = cluster.nodes.iter().filter(|node| node.role.is_compute()).count();
         let watcher_count = if role.is_compute() { compute_count.saturating_sub(1) } else { 0 };
+        // The connections for the log's end: to the leader, and from the leader to each follower.
+        let log_end_count = match role {
+            Role::Primary | Role::Replica => worker_count.min(4),
+            Role::Log => worker_count * log_count.saturating_sub(1),
+            Role::Page => 0,
+        };
         let reserved_count = FIXED_COUNT
             + 3 * watcher_count
+            + log_end_count
             + COUNT_PER_LOG_NODE * log_count
             + if role.is_compute() { RELAY_PARENT_COUNT } else { 0 }
             + COUNT_PER_WORKER * worker_count

@@ -40,6 +40,8 @@ pub enum FramedServiceId {
     PeerReads = 3,
     /// A compute's announcements of whether it owns pages, to another compute.
     Membership = 4,
+    /// The log's end, from a log node.
+    LogEnd = 5,
 }
 
 /// What a port does with the framed connections that name `id`.

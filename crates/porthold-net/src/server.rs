@@ -82,7 +82,7 @@ impl Transport {
         self.port.connections.collect_metrics("port", metrics);
     }
 
-    /// Serves `routes` and any `framed` service on `listener`, to callers with either token, until
+    /// Serves `routes` and the `framed` services on `listener`, to callers with either token, until
     /// the future is dropped.
     ///
     /// # Errors
@@ -92,8 +92,9 @@ impl Transport {
         &self,
         listener: TcpListener,
         routes: Routes,
-        framed: Option<FramedService>,
+        framed: impl IntoIterator<Item = FramedService>,
     ) -> Result<()> {
+        let framed = Vec::from_iter(framed);
         let (mut servers, mut senders) = (JoinSet::new(), Vec::new());
         let routes = routes.add_service(ClockServer::new(ClockService));
         let mut runtimes = self.workers().list_runtimes();
@@ -105,7 +106,7 @@ impl Transport {
                 stream.move_to_current_runtime().ok();
                 stream
             });
-            let server = self.clone().serve_streams(streams, routes.clone(), None);
+            let server = self.clone().serve_streams(streams, routes.clone(), Vec::new());
             servers.spawn_on(server, &runtimes.remove(0));
             reserved_worker = Some(sender);
         }
@@ -145,23 +146,23 @@ impl Transport {
         self,
         incoming: impl Stream<Item = PeerStream>,
         routes: Routes,
-        framed: Option<FramedService>,
+        framed: Vec<FramedService>,
     ) -> Result<(), tonic::transport::Error> {
         // The tasks end with this future, which owns the set.
         let (transport, mut framed_tasks) = (self.clone(), JoinSet::new());
         let incoming = incoming.filter_map(move |stream| {
             while framed_tasks.try_join_next().is_some() {}
-            std::future::ready(match (stream, &framed) {
-                (mut stream, Some(service)) if stream.first_byte == Some(FRAMED_MARKER) => {
+            std::future::ready(match stream {
+                mut stream if stream.first_byte == Some(FRAMED_MARKER) && !framed.is_empty() => {
                     stream.first_byte = None;
                     let transport = transport.clone();
-                    let services = [service.clone()];
+                    let services = framed.clone();
                     framed_tasks.spawn(async move {
                         transport.serve_framed(stream, &services, Access::ReadOnly).await
                     });
                     None
                 }
-                (stream, _) => Some(io::Result::Ok(KeepaliveStream::new(stream))),
+                stream => Some(io::Result::Ok(KeepaliveStream::new(stream))),
             })
         });
         let credentials = self.credentials().clone();

@@ -4,6 +4,7 @@ mod admin;
 mod call_error;
 pub mod frame;
 pub mod log_codec;
+pub mod log_end;
 pub mod page_reads;
 pub mod peer_reads;
 pub mod relay;

@@ -21,6 +21,7 @@ const REFUSED: u8 = 3;
 const RECORDS: u8 = 4;
 const STATUS_REQUEST: u8 = 5;
 const STATUS: u8 = 6;
+const DEMAND: u8 = 7;
 
 /// One message, in either direction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +52,8 @@ pub enum RelayMessage {
     /// The answer to the oldest unanswered request: a status and the id of the epoch of its end, or
     /// `None` if the log did not answer.
     Status(Option<(LogStatus, EpochId)>),
+    /// From a child, as [`LogService::signal_demand`](porthold_core::LogService::signal_demand).
+    Demand,
 }
 
 impl RelayMessage {
@@ -79,6 +82,7 @@ impl RelayMessage {
                 output.put_slice(chunk);
             }
             Self::StatusRequest => output.put_u8(STATUS_REQUEST),
+            Self::Demand => output.put_u8(DEMAND),
             Self::Status(answer) => {
                 output.put_u8(STATUS);
                 if let Some((status, epoch_id)) = answer {
@@ -120,6 +124,7 @@ impl RelayMessage {
                 chunk: body,
             },
             STATUS_REQUEST => Self::StatusRequest,
+            DEMAND => Self::Demand,
             STATUS if body.is_empty() => Self::Status(None),
             STATUS => {
                 let epoch_id = EpochId(body.try_get_u64_le().ok()?);
@@ -179,6 +184,7 @@ mod tests {
             RelayMessage::Refused(Error::TooOld { lsn: Lsn(1), horizon: Lsn(2) }),
             RelayMessage::Records { start_lsn: Lsn(9), end, chunk: Bytes::from_static(b"abc") },
             RelayMessage::StatusRequest,
+            RelayMessage::Demand,
             RelayMessage::Status(None),
             RelayMessage::Status(Some((LogStatus::default(), EpochId(0)))),
             RelayMessage::Status(Some((status, EpochId(7)))),

@@ -140,6 +140,14 @@ impl LogCheckpoint {
     }
 }
 
+impl LogState {
+    /// Returns the epoch of the last writer, or 0 before the first.
+    pub fn get_epoch(&self) -> u64 {
+        let claim = self.writer.as_ref().and_then(|writer| writer.claim.as_ref());
+        claim.map_or(0, |claim| claim.epoch)
+    }
+}
+
 impl LogRestore {
     /// Returns the last marked restore among the committed `gaps`.
     pub fn from_gaps(gaps: &[LogGap]) -> Self {

@@ -63,6 +63,7 @@ impl RelayedLog {
             parent: Default::default(),
             path_changed: Default::default(),
             known_lsn: Default::default(),
+            demand_limiter: Default::default(),
             counters: Default::default(),
         }))
     }
@@ -81,6 +82,14 @@ impl RelayedLog {
 impl LogFeed for RelayedLog {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
         Box::pin(self.0.read_status(deadline, status::MAX_HEDGE_DELAY))
+    }
+
+    fn try_read_end(&self) -> BoxFuture<'_, Option<Lsn>> {
+        Box::pin(self.0.try_read_end())
+    }
+
+    fn signal_demand(&self) {
+        self.0.signal_demand();
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use porthold_core::{Error, LogBatch, LogPosition, Lsn, Result};
+use porthold_core::{DEMAND_DURATION, Error, LogBatch, LogPosition, Lsn, Result};
 use porthold_protocol::relay::{MAX_CHUNK_BYTES, RelayMessage};
 use porthold_routing::run_with_timeout;
 use tokio::time::Instant;
@@ -70,10 +70,12 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
     let (mut pacer, mut answers, mut has_backlog) = (create_pacer(), FuturesOrdered::new(), true);
     // The rest of the batch that ends at `position`. Statuses are answered between its chunks.
     let mut unsent = LogBatch { start_lsn: position, bytes: Bytes::new() };
+    let mut demand_expiry = Instant::now();
     loop {
+        let is_paced = !has_backlog && Instant::now() >= demand_expiry;
         let wait_for_records = async {
             let outcome = shared.buffer.wait_for_records(position).await;
-            if !has_backlog {
+            if is_paced {
                 pacer.tick().await;
             }
             outcome
@@ -84,7 +86,11 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
                 RelayMessage::StatusRequest if answers.len() < MAX_ROUND_COUNT => {
                     answers.push_back(shared.answer_status(Instant::now() + STATUS_TIMEOUT));
                 }
-                _ => return Err(describe_unexpected("a status request")),
+                RelayMessage::Demand => {
+                    demand_expiry = Instant::now() + DEMAND_DURATION;
+                    shared.signal_demand();
+                }
+                _ => return Err(describe_unexpected("a status request or a signal of demand")),
             },
             Some(answer) = answers.next() => {
                 send_to_child(link, RelayMessage::Status(answer)).await?;

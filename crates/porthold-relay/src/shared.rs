@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, DivergenceLatch, Error, LogPosition, LogService, Lsn, Result};
-use porthold_routing::{EndpointSet, Rounds};
+use porthold_routing::{DemandLimiter, EndpointSet, Rounds};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::buffer::RecordBuffer;
@@ -31,6 +31,8 @@ pub(crate) struct Shared {
     pub status_endpoints: Mutex<EndpointSet>,
     /// The highest LSN that this compute has been given, in a record or a status.
     pub known_lsn: AtomicU64,
+    /// For this compute's signals and those of its children together.
+    pub demand_limiter: DemandLimiter,
     pub counters: Counters,
 }
 
@@ -42,6 +44,8 @@ pub(crate) struct Parent {
     /// The computes that its records pass through, itself included.
     pub path: Mutex<Vec<String>>,
     pub statuses: Rounds<(), Answer>,
+    /// Makes the connection send a signal of demand.
+    pub demand: Notify,
     /// Whether the log has answered a request that this compute sent after the parent accepted it.
     pub is_history_confirmed: AtomicBool,
 }
@@ -68,6 +72,18 @@ impl Shared {
             }
         }
         Ok(())
+    }
+
+    /// Asks the source of the records not to batch them.
+    pub fn signal_demand(&self) {
+        if !self.demand_limiter.try_pass_signal() {
+            return;
+        }
+        let parent = self.parent.lock().clone();
+        match parent {
+            Some(parent) => parent.demand.notify_one(),
+            None => self.log.signal_demand(),
+        }
     }
 
     pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {

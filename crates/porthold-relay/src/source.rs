@@ -58,6 +58,12 @@ fn record_path(shared: &Shared, parent: &Parent, path: Vec<String>) -> Result<()
     Ok(())
 }
 
+/// What a connection to a relay does next.
+enum Event {
+    Send(RelayMessage),
+    Received(Result<RelayMessage>),
+}
+
 /// Streams the fields of each [`RelayMessage::Records`], and exchanges the other messages meanwhile.
 fn read_chunks(
     shared: Arc<Shared>,
@@ -71,21 +77,32 @@ fn read_chunks(
             pacer.tick().await;
             Some((parent.statuses.wait_for_round().await, pacer))
         }));
+        let mut demand = pin!(parent.demand.notified());
         loop {
-            let message = tokio::select! {
+            let event = tokio::select! {
                 biased;
+                () = &mut demand => {
+                    demand.set(parent.demand.notified());
+                    Event::Send(RelayMessage::Demand)
+                }
                 Some(round) = new_rounds.next(), if rounds.len() < MAX_ROUND_COUNT => {
                     rounds.push_back((round, Instant::now()));
-                    None
+                    Event::Send(RelayMessage::StatusRequest)
                 }
-                message = link.read_message() => Some(message),
+                message = link.read_message() => Event::Received(message),
             };
-            match message.transpose()? {
-                None => link.send_message(&RelayMessage::StatusRequest).await?,
-                Some(RelayMessage::Records { start_lsn, end, chunk }) => {
+            let message = match event {
+                Event::Send(message) => {
+                    link.send_message(&message).await?;
+                    continue;
+                }
+                Event::Received(message) => message?,
+            };
+            match message {
+                RelayMessage::Records { start_lsn, end, chunk } => {
                     yield (start_lsn, end, chunk);
                 }
-                Some(RelayMessage::Status(answer)) if !rounds.is_empty() => {
+                RelayMessage::Status(answer) if !rounds.is_empty() => {
                     let (round, sent_at) = rounds.pop_front().expect("it is not empty");
                     let (latency, now) = (sent_at.elapsed(), Instant::now());
                     shared.status_endpoints.lock().record_latency(parent.index, latency, now);
@@ -93,8 +110,8 @@ fn read_chunks(
                         round.send_reply(answer);
                     }
                 }
-                Some(RelayMessage::Path(path)) => record_path(&shared, &parent, path)?,
-                Some(_) => Err(describe_unexpected("records, a requested status or a path"))?,
+                RelayMessage::Path(path) => record_path(&shared, &parent, path)?,
+                _ => Err(describe_unexpected("records, a requested status or a path"))?,
             }
         }
     }

@@ -67,6 +67,16 @@ impl Shared {
         self.divergence.check_result(Ok(status))
     }
 
+    /// Asks the log only if this compute has no parent, so that the leader still answers only the roots.
+    pub async fn try_read_end(&self) -> Option<Lsn> {
+        if self.parent.lock().is_some() {
+            return None;
+        }
+        let end_lsn = self.log.try_read_end().await?;
+        self.known_lsn.fetch_max(end_lsn.0, Ordering::SeqCst);
+        self.divergence.check_result(Ok(end_lsn)).ok()
+    }
+
     /// Asks the log itself, which checks this compute's history and updates its lineage.
     pub async fn read_direct_status(&self, deadline: Deadline) -> Result<LogStatus> {
         self.counters.direct_status_reads_total.fetch_add(1, Ordering::Relaxed);

@@ -8,6 +8,7 @@
 
 mod budget;
 mod deadlines;
+mod demand;
 mod dispatcher;
 mod driver;
 mod endpoints;
@@ -22,6 +23,7 @@ mod subscription;
 mod window;
 
 pub use deadlines::{DeadlineKey, DeadlineSet};
+pub use demand::DemandLimiter;
 pub use dispatcher::{Counters, Dispatcher};
 pub use driver::{Call, Driver};
 pub use endpoints::{EndpointSet, Liveness};

@@ -2,10 +2,12 @@
 
 mod call;
 mod history;
+mod log_end;
 mod nodes;
 mod observation;
 mod old_file;
 mod repeated_calls;
+mod round_client;
 mod subscription;
 mod transfers;
 mod writer;
@@ -28,6 +30,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use self::nodes::Nodes;
+pub use self::round_client::RoundClient;
 use crate::PageClient;
 use crate::page_reads::{HistoryCheck, ReadClient};
 use porthold_net::Transport;
@@ -203,6 +206,14 @@ impl LogService for LogClient {
     fn read_status(&self, deadline: Deadline) -> BoxFuture<'_, Result<LogStatus>> {
         let status = async { Arc::unwrap_or_clone(self.nodes.statuses.fetch_reply(()).await) };
         Box::pin(self.nodes.run_until(deadline, Lsn(0), status))
+    }
+
+    fn try_read_end(&self) -> BoxFuture<'_, Option<Lsn>> {
+        Box::pin(self.nodes.try_read_end(&self.runtime))
+    }
+
+    fn signal_demand(&self) {
+        self.nodes.demand.send_signal();
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {

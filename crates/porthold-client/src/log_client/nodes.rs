@@ -1,7 +1,7 @@
 //! Connections to the log nodes, and the choice among them.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, Role};
@@ -14,9 +14,12 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout_at};
 
 use super::call::Call;
+use super::log_end::VerifiedLeader;
 use super::observation::Observation;
 use super::old_file::OldFile;
 use super::repeated_calls::Matches;
+use super::round_client::RoundClient;
+use super::subscription::DemandSender;
 
 /// What every part of a client shares.
 pub(super) struct Nodes {
@@ -36,6 +39,10 @@ pub(super) struct Nodes {
     pub divergence_found: Notify,
     pub statuses: Rounds<(), Result<LogStatus>>,
     pub last_status: Mutex<LogStatusReply>,
+    /// The sender of `last_status`. Unlike that field's `leader_id`, no hint changes it.
+    pub verified_leader: Mutex<Option<VerifiedLeader>>,
+    /// One for each node, created on first use.
+    pub end_clients: OnceLock<Vec<RoundClient>>,
     /// When a status last showed that appends queue.
     pub congested_at: Mutex<Option<Instant>>,
     /// A request is an id, and the LSN through which to search.
@@ -45,6 +52,7 @@ pub(super) struct Nodes {
     pub page_set_call: Mutex<Option<Call<LogPageSet>>>,
     /// The position of the newest subscription to every record, while that lasts.
     pub subscribed_lsn: Mutex<Weak<AtomicU64>>,
+    pub demand: DemandSender,
     /// What the log nodes are told periodically, once `has_report` is set.
     pub report: Mutex<LogDurableReport>,
     pub has_report: SetOnce<()>,
@@ -86,6 +94,9 @@ impl Nodes {
             divergence_found: Notify::new(),
             statuses: Rounds::default(),
             last_status: Mutex::default(),
+            verified_leader: Mutex::default(),
+            end_clients: OnceLock::new(),
+            demand: DemandSender::default(),
             congested_at: Mutex::default(),
             id_searches: Rounds::default(),
             dated_id_searches: Rounds::default(),

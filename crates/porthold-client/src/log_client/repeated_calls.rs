@@ -11,6 +11,7 @@ use porthold_protocol::wire::{LogInterval, LogMethod, LogStatusReply};
 use tokio::time::Instant;
 
 use super::call::{Call, create_request};
+use super::log_end::VerifiedLeader;
 use super::nodes::Nodes;
 
 /// Reports are repeated even if unchanged, because a restarted log node has forgotten them.
@@ -53,6 +54,7 @@ pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
             open_call = Some(call);
             nodes.observation.observe_lsn(Lsn(reply.end_lsn));
             *nodes.last_status.lock() = reply.clone();
+            *nodes.verified_leader.lock() = VerifiedLeader::from_status(&reply);
             if reply.is_congested {
                 *nodes.congested_at.lock() = Some(Instant::now());
             }

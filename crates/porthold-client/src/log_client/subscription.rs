@@ -7,12 +7,13 @@ use std::time::Duration;
 use async_stream::try_stream;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use porthold_config::Role;
 use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch, count_skipped_lsns};
 use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
 use porthold_protocol::wire::{LogInterval, LogMethod, LogRequest};
-use porthold_routing::{EndpointSet, ProgressStream, Sources, follow_sources};
+use porthold_routing::{DemandLimiter, EndpointSet, ProgressStream, Sources, follow_sources};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -105,6 +106,26 @@ impl ProgressReporter {
     }
 }
 
+/// Asks the node of the subscription to every record to stop batching.
+#[derive(Default)]
+pub(super) struct DemandSender {
+    limiter: DemandLimiter,
+    requests: Mutex<Option<mpsc::WeakSender<Packet<LogRequest>>>>,
+}
+
+impl DemandSender {
+    pub fn send_signal(&self) {
+        if !self.limiter.try_pass_signal() {
+            return;
+        }
+        if let Some(requests) = self.requests.lock().as_ref().and_then(mpsc::WeakSender::upgrade) {
+            let signal = LogRequest { has_demand: true, ..LogRequest::default() };
+            // Without it, the records arrive with the next batch.
+            requests.try_send((signal, Bytes::new())).ok();
+        }
+    }
+}
+
 struct LogNodes {
     nodes: Arc<Nodes>,
     shard: Option<Shard>,
@@ -114,7 +135,7 @@ struct LogNodes {
 
 impl Sources for LogNodes {
     type Batch = Packet<LogInterval>;
-    type Handle = ();
+    type Handle = mpsc::WeakSender<Packet<LogRequest>>;
     const HAS_HEARTBEATS: bool = true;
 
     /// The node confirms with a heartbeat that it can serve `position`.
@@ -122,7 +143,7 @@ impl Sources for LogNodes {
         &self,
         index: usize,
         mut position: Lsn,
-    ) -> Result<((), ProgressStream<Self::Batch>)> {
+    ) -> Result<(Self::Handle, ProgressStream<Self::Batch>)> {
         if self.nodes.is_leader(index) && self.nodes.is_congested() {
             sleep(CONGESTED_LEADER_DELAY).await;
         }
@@ -135,6 +156,7 @@ impl Sources for LogNodes {
         nodes.observe_leader(first.leader_id);
         nodes.counters.subscription_connects_total.fetch_add(1, Ordering::Relaxed);
         let kept_until = Instant::now() + CONGESTED_LEADER_DELAY;
+        let handle = call.requests.downgrade();
         let mut reporter = ProgressReporter::new(call.requests);
         let stream = try_stream! {
             nodes.observe_lineage(first.lineage).await?;
@@ -171,7 +193,7 @@ impl Sources for LogNodes {
                 }
             }
         };
-        Ok(((), stream.boxed()))
+        Ok((handle, stream.boxed()))
     }
 
     /// What a status has shown is due. So is anything at all, after records with no heartbeat.
@@ -182,6 +204,12 @@ impl Sources for LogNodes {
         let is_silent = busy_lsn > 0 && busy_lsn == self.busy_lsn.load(Ordering::Relaxed);
         // The stream of a shard has no early heartbeat.
         if is_silent && self.shard.is_none() { seen_lsn.max(Lsn(busy_lsn + 1)) } else { seen_lsn }
+    }
+
+    fn select_source(&self, source: Option<&Self::Handle>) {
+        if self.shard.is_none() {
+            *self.nodes.demand.requests.lock() = source.cloned();
+        }
     }
 
     fn list_candidates(&self, endpoints: &mut EndpointSet, lag: Duration) -> Vec<usize> {

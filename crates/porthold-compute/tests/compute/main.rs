@@ -11,6 +11,7 @@ mod fixture;
 mod fragments;
 mod future_ids;
 mod lease;
+mod log_end;
 mod operations;
 mod pipeline;
 mod replica;

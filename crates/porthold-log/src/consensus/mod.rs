@@ -75,7 +75,7 @@ impl View {
     }
 
     pub fn get_epoch(&self) -> u64 {
-        self.get_writer().and_then(|writer| writer.claim.as_ref()).map_or(0, |claim| claim.epoch)
+        self.committed.state.as_ref().map_or(0, |state| state.get_epoch())
     }
 
     pub fn get_leadership(&self) -> Result<Leadership> {

@@ -5,6 +5,7 @@ mod congestion;
 mod forward;
 mod history;
 mod id_export;
+mod log_end;
 mod page_reads;
 mod page_sets;
 mod peer;
@@ -32,6 +33,7 @@ use tonic::{Request, Streaming};
 use self::commit_ids::{serve_commit_ids, serve_searches};
 use self::history::{SentEpochs, serve_lineage, verify_client};
 use self::id_export::serve_export;
+pub(crate) use self::log_end::create_end_service;
 pub(crate) use self::page_reads::{create_page_read_server, publish_page_read_progress};
 use self::page_sets::serve_page_set;
 use self::presence::WriterPresence;
@@ -48,8 +50,6 @@ use crate::shared::Shared;
 #[derive(Clone)]
 struct LogService {
     shared: Arc<Shared>,
-    /// Random.
-    process_id: u64,
     congestion: Arc<congestion::Congestion>,
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
@@ -59,7 +59,6 @@ struct LogService {
 pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
     let service = LogService {
         shared: shared.clone(),
-        process_id: rand::random(),
         congestion: Arc::default(),
         presence: Arc::default(),
         shards: Arc::default(),
@@ -214,7 +213,7 @@ impl LogService {
                 down_shards: self.shards.list_down_shards(shared.cluster.shard_count),
                 expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
                 leader_id: shared.id,
-                leadership_id: self.process_id ^ shared.term.load(Ordering::Relaxed),
+                leadership_id: shared.process_id ^ view.leadership.map_or(0, |it| it.term),
                 is_congested: self.congestion.is_append_late(),
                 retention_ms: shared.cluster.settings.retention.as_millis() as u64,
             };

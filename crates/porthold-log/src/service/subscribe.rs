@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use porthold_core::{Error, LogBatch, Lsn, Result, Shard, ShardBatch};
+use porthold_core::{DEMAND_DURATION, Error, LogBatch, Lsn, Result, Shard, ShardBatch};
 use porthold_net::Timer;
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::{LogInterval, LogRequest};
@@ -27,11 +27,12 @@ const PART_BYTES: usize = 512 << 10;
 /// from a lost node within milliseconds.
 const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
 
-/// The least time between two wakeups. The first commit after an idle period never waits.
+/// The least time between two wakeups. The first commit after an idle period never waits, and neither
+/// does a subscriber that has signalled demand.
 #[derive(Clone, Copy)]
 struct WakeupInterval {
     per_subscriber: Duration,
-    /// For each KiB of records that the last wakeup released. It does not delay awaited records.
+    /// For each KiB of records that the last wakeup released.
     per_kibibyte: Duration,
     max: Duration,
 }
@@ -62,9 +63,7 @@ pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
     let can_lag = shared.cluster.settings.roll_forward;
     let shard_interval = if can_lag { BATCHED_WAKEUPS } else { PROMPT_WAKEUPS };
     let release = |subscribers, interval| {
-        let (commits, awaited_lsn) =
-            (shared.committed_lsn.subscribe(), shared.awaited_lsn.subscribe());
-        release_commits(commits, awaited_lsn, subscribers, interval)
+        release_commits(shared.committed_lsn.subscribe(), subscribers, interval)
     };
     tokio::join!(
         release(&shared.subscribers, PROMPT_WAKEUPS),
@@ -76,7 +75,6 @@ pub(crate) async fn wake_subscribers(shared: &Shared) -> Result<()> {
 /// Copies the committed LSN to `subscribers`, at most once in each `interval`.
 async fn release_commits(
     mut commits: watch::Receiver<Lsn>,
-    mut awaited_lsn: watch::Receiver<Lsn>,
     subscribers: &watch::Sender<Lsn>,
     interval: WakeupInterval,
 ) {
@@ -88,22 +86,42 @@ async fn release_commits(
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     };
     commits.mark_changed();
-    let (mut earliest_wakeup, mut next_wakeup) = (Instant::now(), Instant::now());
+    let mut next_wakeup = Instant::now();
     while commits.changed().await.is_ok() {
-        poll_fn(|context| timer.poll_until(context, earliest_wakeup)).await;
-        let released_lsn = *subscribers.borrow();
-        tokio::select! {
-            biased;
-            _ = awaited_lsn.wait_for(|lsn| *lsn > released_lsn) => {}
-            () = poll_fn(|context| timer.poll_until(context, next_wakeup)) => {}
-        }
+        poll_fn(|context| timer.poll_until(context, next_wakeup)).await;
         let end_lsn = *commits.borrow_and_update();
         let released_bytes = end_lsn.0.saturating_sub(subscribers.send_replace(end_lsn).0);
-        [earliest_wakeup, next_wakeup] = [
-            interval.per_subscriber * subscribers.receiver_count() as u32,
-            interval.per_kibibyte.mul_f64(released_bytes as f64 / 1024.0),
-        ]
-        .map(|delay| Instant::now() + delay.min(interval.max));
+        let subscriber_delay = interval.per_subscriber * subscribers.receiver_count() as u32;
+        let byte_delay = interval.per_kibibyte.mul_f64(released_bytes as f64 / 1024.0);
+        next_wakeup = Instant::now() + subscriber_delay.max(byte_delay).min(interval.max);
+    }
+}
+
+/// Decides when one subscription sends its next batch.
+struct Release {
+    released_lsn: watch::Receiver<Lsn>,
+    committed_lsn: watch::Receiver<Lsn>,
+    /// When the subscriber's last signal of demand expires.
+    demand_expiry: watch::Receiver<Instant>,
+}
+
+impl Release {
+    /// Waits until records after `position` are released, or are committed during demand. Cancel safe.
+    async fn wait_for_records(&mut self, position: Lsn) {
+        loop {
+            let has_demand = Instant::now() < *self.demand_expiry.borrow_and_update();
+            if position < *self.released_lsn.borrow_and_update()
+                || (has_demand && position < *self.committed_lsn.borrow_and_update())
+            {
+                return;
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = self.released_lsn.changed() => {}
+                Ok(()) = self.committed_lsn.changed(), if has_demand => {}
+                Ok(()) = self.demand_expiry.changed() => {}
+            }
+        }
     }
 }
 
@@ -128,19 +146,24 @@ pub(super) async fn serve_subscription(
     reports: PacketReader<LogRequest>,
     replies: Replies,
 ) -> Result<()> {
+    let (demand, demand_expiry) = watch::channel(Instant::now());
+    let batches =
+        send_batches(shared.clone(), observation, content, position, demand_expiry, replies);
     tokio::select! {
         biased;
-        outcome = send_batches(shared.clone(), observation, content, position, replies) => outcome,
-        outcome = receive_reports(&shared, content, position, reports) => outcome,
+        outcome = batches => outcome,
+        outcome = receive_reports(&shared, content, position, reports, &demand) => outcome,
     }
 }
 
-/// Passes the subscriber's reports to flow control. A subscriber may end them, and still read.
+/// Passes the subscriber's reports to flow control, and its signals to `demand`. A subscriber may end
+/// them, and still read.
 async fn receive_reports(
     shared: &Shared,
     content: Content,
     start_lsn: Lsn,
     mut reports: PacketReader<LogRequest>,
+    demand: &watch::Sender<Instant>,
 ) -> Result<()> {
     let log_share = match content {
         Content::Records => 1.0,
@@ -148,6 +171,10 @@ async fn receive_reports(
     };
     let subscriber = shared.flow_control.subscribers.add_subscriber(start_lsn, log_share);
     while let Ok(Some((report, _))) = reports.read_fragment().await {
+        if report.has_demand {
+            demand.send_replace(Instant::now() + DEMAND_DURATION);
+            continue;
+        }
         let committed_lsn = *shared.committed_lsn.borrow();
         subscriber.record_report(Lsn(report.after_lsn), report.is_waiting, committed_lsn);
     }
@@ -159,11 +186,12 @@ async fn send_batches(
     observation: ClientObservation,
     content: Content,
     mut position: Lsn,
+    demand_expiry: watch::Receiver<Instant>,
     replies: Replies,
 ) -> Result<()> {
     let storage = shared.get_storage()?;
     let shard_count = shared.cluster.shard_count;
-    let (mut released_lsn, first_heartbeat_delay) = match content {
+    let (released_lsn, first_heartbeat_delay) = match content {
         Content::Records => (shared.subscribers.subscribe(), FIRST_HEARTBEAT_DELAY),
         Content::Shard(Shard { index, count }) if count == shard_count && index < count => {
             (shared.shard_subscribers.subscribe(), HEARTBEAT_INTERVAL)
@@ -176,6 +204,8 @@ async fn send_batches(
             )));
         }
     };
+    let committed_lsn = shared.committed_lsn.subscribe();
+    let mut release = Release { released_lsn, committed_lsn, demand_expiry };
     let mut sent_epochs = SentEpochs::new(&observation);
     let mut send_batch = |(Lsn(after_lsn), Lsn(through_lsn), payload)| {
         // Read after the records, so that it has their epochs.
@@ -188,7 +218,6 @@ async fn send_batches(
     };
     let mut heartbeat_delay = None;
     loop {
-        let is_released = position < *released_lsn.borrow_and_update();
         let is_at_end = storage.table.read().find_committed_index(position)?.is_none();
         // Only a node that is level with the leader may say that there is nothing new.
         if is_at_end && !shared.is_current() {
@@ -200,11 +229,9 @@ async fn send_batches(
             send_batch(create_heartbeat()).await?;
         }
         let delay = *heartbeat_delay.get_or_insert(HEARTBEAT_INTERVAL);
-        if !is_released {
-            if timeout(delay, released_lsn.changed()).await.is_err() {
-                send_batch(create_heartbeat()).await?;
-                heartbeat_delay = Some(HEARTBEAT_INTERVAL);
-            }
+        if timeout(delay, release.wait_for_records(position)).await.is_err() {
+            send_batch(create_heartbeat()).await?;
+            heartbeat_delay = Some(HEARTBEAT_INTERVAL);
             continue;
         }
         let mut read = std::pin::pin!(read_batch(&shared, content, position));
@@ -278,27 +305,44 @@ fn skip_records(batch: LogBatch, start_lsn: Lsn) -> Result<Bytes> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     #[tokio::test]
-    async fn holds_commits_for_the_interval_until_a_read_awaits_them() {
-        let hour = Duration::from_secs(3600);
+    async fn holds_commits_for_the_interval_after_the_first() {
         let interval =
-            WakeupInterval { per_subscriber: Duration::ZERO, per_kibibyte: hour, max: hour };
-        let [committed, awaited, released] = [1024, 0, 0].map(|lsn| watch::Sender::new(Lsn(lsn)));
-        let task = release_commits(committed.subscribe(), awaited.subscribe(), &released, interval);
-        let mut task = std::pin::pin!(task);
-        // A follower may learn that an LSN is awaited before it learns that it is committed.
-        for (sender, lsn, expected_lsn) in [
-            (&awaited, 1024, 1024),
-            (&committed, 2048, 1024),
-            (&awaited, 3072, 2048),
-            (&committed, 3072, 3072),
-            (&committed, 4096, 3072),
-        ] {
-            sender.send_replace(Lsn(lsn));
+            WakeupInterval { per_subscriber: Duration::ZERO, per_kibibyte: HOUR, max: HOUR };
+        let [committed, released] = [0, 0].map(|lsn| watch::Sender::new(Lsn(lsn)));
+        let mut task = std::pin::pin!(release_commits(committed.subscribe(), &released, interval));
+        for lsn in [1024, 2048] {
+            committed.send_replace(Lsn(lsn));
             assert!(futures::poll!(&mut task).is_pending());
-            assert_eq!(*released.borrow(), Lsn(expected_lsn), "after lsn={lsn}");
+            assert_eq!(*released.borrow(), Lsn(1024), "after lsn={lsn}");
         }
+    }
+
+    #[test]
+    fn sends_unreleased_commits_only_during_demand() {
+        let [committed, released] = [20, 10].map(|lsn| watch::Sender::new(Lsn(lsn)));
+        let demand = watch::Sender::new(Instant::now());
+        let mut release = Release {
+            released_lsn: released.subscribe(),
+            committed_lsn: committed.subscribe(),
+            demand_expiry: demand.subscribe(),
+        };
+        let mut is_ready = |lsn| release.wait_for_records(Lsn(lsn)).now_or_never().is_some();
+        assert!(is_ready(0));
+        assert!(!is_ready(10));
+        demand.send_replace(Instant::now() + HOUR);
+        assert!(is_ready(10));
+        // A follower may learn of the demand before it learns of the commit.
+        assert!(!is_ready(20));
+        committed.send_replace(Lsn(30));
+        assert!(is_ready(20));
+        demand.send_replace(Instant::now());
+        assert!(!is_ready(20));
     }
 }

@@ -400,6 +400,11 @@ impl TestCluster {
         self.cuts.send_modify(Cuts::clear);
     }
 
+    /// Heals every cut but those of the (source, destination) `pairs`.
+    pub fn heal_links_except(&self, pairs: &[(usize, usize)]) {
+        self.cuts.send_modify(|cuts| cuts.retain(|pair| pairs.contains(pair)));
+    }
+
     pub fn get_node(&self, index: usize) -> &dyn Node {
         &*self.processes[index].as_ref().expect("the node is started").node
     }

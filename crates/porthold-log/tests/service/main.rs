@@ -9,6 +9,7 @@ mod history;
 mod id_backups;
 mod incarnations;
 mod index_files;
+mod log_end;
 mod lost_records;
 mod many_epochs;
 mod page_index;

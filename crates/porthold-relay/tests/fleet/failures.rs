@@ -1,9 +1,12 @@
 //! What failures cost the other members and the log. Durations are virtual, and so exact.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_core::{Deadline, LogFeed};
+use porthold_protocol::relay::RelayMessage;
 use porthold_relay::TreePosition;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep};
@@ -337,4 +340,21 @@ async fn connection_carries_one_batch_and_one_status_request_a_millisecond() {
         assert!(count - initial_count <= 110.0, "count={count} initial_count={initial_count}");
     }
     fleet.verify_members(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_passes_on_the_demand_of_its_children_at_a_limited_rate() {
+    let fleet = Fleet::start(63).await;
+    let signal_count = Arc::new(AtomicUsize::new(0));
+    let counter = signal_count.clone();
+    *fleet.get_member(3).interface.filter.lock() = Some(Box::new(move |message| {
+        counter.fetch_add(usize::from(message == RelayMessage::Demand), Relaxed);
+        Some(message)
+    }));
+    for _ in 0..100 {
+        (15..63).for_each(|index| fleet.get_member(index).relay.signal_demand());
+        sleep(SECOND / 1000).await;
+    }
+    // One in each half of `DEMAND_DURATION`.
+    assert!((45..=51).contains(&signal_count.load(Relaxed)), "{signal_count:?}");
 }

@@ -159,6 +159,7 @@ impl Driver<'_> {
     async fn run(mut self) -> Result<()> {
         let (control, mut control_events) = mpsc::channel(MAX_QUEUED_CONTROL_EVENTS);
         let (bulk, mut bulk_events) = mpsc::channel(MAX_QUEUED_BULK_EVENTS);
+        self.shared.term.store(self.raft.raft.term, Ordering::SeqCst);
         self.publish_view();
         self.shared.consensus.get_or_init(|| ConsensusHandle {
             control,
@@ -386,10 +387,6 @@ impl Driver<'_> {
                 message.commit
             )));
         }
-        // Only the heartbeats of a ReadIndex round have a context.
-        if message.msg_type == MessageType::MsgHeartbeat && !message.context.is_empty() {
-            self.shared.awaited_lsn.send_replace(Lsn(header.committed_lsn));
-        }
         self.step_message(message);
         if let Some(snapshot) = snapshot {
             let accepted_index = self.raft.snap().map(|accepted| accepted.get_metadata().index);
@@ -436,7 +433,6 @@ impl Driver<'_> {
         {
             std::mem::swap(&mut leader.readers, &mut leader.next_readers);
             leader.read_view = self.view.borrow().clone();
-            self.shared.awaited_lsn.send_replace(Lsn(leader.read_view.committed.end_lsn));
             self.read_round += 1;
             self.raft.read_index(self.read_round.to_le_bytes().into());
         }
