@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, TryFutureExt};
-use porthold_compute::Position;
+use porthold_compute::{PendingRead, Position};
 use porthold_core::{Deadline, Error, Result};
 use porthold_net::Access;
 use porthold_protocol::resp::{Arguments, RespBuffer};
 
+use super::latest_reads::LatestRead;
 use super::memory::COMMAND_OVERHEAD_BYTES;
 use super::{Admission, BUFFERS_EXHAUSTED, Class, Completion, Outcome, Scratch, Session, put_tag};
 use crate::arguments::{Keyword, TypedArguments, check_limit, reject_argument};
@@ -19,7 +20,7 @@ use crate::local_readers::ForwardedCommand;
 use crate::metrics::Counter;
 use crate::port::PortState;
 use crate::queue_delay::QUERY_DELAY_FACTOR;
-use crate::read::{ReadProgress, ReadRequest};
+use crate::read::{ReadData, ReadProgress, ReadRequest};
 
 /// An estimate of what a running commit holds for each argument, besides the argument's bytes. An
 /// operation has four, and needs its parsed form, its slice and its entry in the overlay.
@@ -75,18 +76,14 @@ impl<'a> Session<'a> {
                 return Ok(Admission::Accepted);
             }
             ReadProgress::Loading(read) => {
-                let (request, data) = (request.clone(), request.copy_data(read_data));
-                let compute = &self.port.compute;
-                self.push_command(reply_bytes, async move {
-                    let data = match data.finish_read(read).await {
-                        Err(error) if request.can_restart_after(&error, compute) => {
-                            // Boxing the rare path keeps a read's future small.
-                            Box::pin(request.execute(compute, started_at)).await
-                        }
-                        result => result,
-                    };
-                    Ok(Outcome::Read(request, data?))
-                });
+                let data = request.copy_data(read_data);
+                self.push_loading_read(request.clone(), data, read, started_at);
+            }
+            ReadProgress::NotStarted
+                if may_wait && tag.is_some() && request.position == Position::Latest =>
+            {
+                let request = request.clone();
+                self.add_latest_read(LatestRead { tag, request, started_at, reply_bytes });
             }
             ReadProgress::NotStarted if self.check_reservation(may_wait, output)? => {
                 self.push_command(
@@ -98,6 +95,27 @@ impl<'a> Session<'a> {
         }
         self.counters.increment(Counter::DeferredReads);
         Ok(Admission::Accepted)
+    }
+
+    /// Adds a read whose `data` lacks the slices that `read` loads.
+    pub(super) fn push_loading_read(
+        &mut self,
+        request: ReadRequest,
+        data: ReadData,
+        read: PendingRead,
+        started_at: Deadline,
+    ) {
+        let compute = &self.port.compute;
+        self.push_command(request.estimate_reply_bytes(), async move {
+            let data = match data.finish_read(read).await {
+                Err(error) if request.can_restart_after(&error, compute) => {
+                    // Boxing the rare path keeps a read's future small.
+                    Box::pin(request.execute(compute, started_at)).await
+                }
+                result => result,
+            };
+            Ok(Outcome::Read(request, data?))
+        });
     }
 
     /// Rule 4. No other command starts until the confirmation has ended.

@@ -14,6 +14,7 @@
 //! answered as soon as it ends, as if it had a connection of its own.
 
 mod commands;
+mod latest_reads;
 mod memory;
 
 use std::task::{Context, Poll};
@@ -28,6 +29,7 @@ use porthold_net::{Access, ConnectionPermit, PeerKind};
 use porthold_protocol::resp::{Arguments, RespBuffer};
 
 use self::commands::execute_read;
+use self::latest_reads::LatestRead;
 use self::memory::{COMMAND_OVERHEAD_BYTES, SessionMemory};
 use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
 use crate::commit_backlog::CommitBacklog;
@@ -80,6 +82,8 @@ enum Outcome {
     Encoded(Vec<u8>),
     /// The result of a [`Confirmation`], which has no reply of its own.
     LogEnd(Result<Lsn>),
+    /// Tagged reads, and the result of their shared wait for the log's end.
+    LatestReads(Vec<LatestRead>, Result<Lsn>),
 }
 
 /// A command that has ended.
@@ -133,6 +137,8 @@ pub(crate) struct Session<'a> {
     /// Whether commits have waited at the limit of running ones since the input was last drained.
     pub(crate) is_deep_pipeline: bool,
     confirmation: Option<Confirmation>,
+    /// The tagged `LATEST` reads since the replies were last polled.
+    latest_reads: Vec<LatestRead>,
     pub(crate) memory: SessionMemory<'a>,
 }
 
@@ -150,6 +156,7 @@ impl<'a> Session<'a> {
             commit_backlog: None,
             is_deep_pipeline: false,
             confirmation: None,
+            latest_reads: Vec::new(),
             memory: SessionMemory::new(port),
         }
     }
@@ -164,7 +171,7 @@ impl<'a> Session<'a> {
     }
 
     pub(crate) fn is_idle(&self) -> bool {
-        self.ordered.is_empty() && self.tagged.is_empty()
+        self.ordered.is_empty() && self.tagged.is_empty() && self.latest_reads.is_empty()
     }
 
     /// Returns whether the last command that started had a tag.
@@ -349,6 +356,9 @@ impl<'a> Session<'a> {
     #[inline]
     pub(crate) fn poll_replies(&mut self, context: &mut Context<'_>, output: &mut Vec<u8>) -> bool {
         let mut has_finished = false;
+        if !self.latest_reads.is_empty() {
+            self.confirm_latest_reads();
+        }
         while let Poll::Ready(Some(Completion { result, bytes, tag })) = self.poll_next(context) {
             match result {
                 Ok(Outcome::Read(mut request, data))
@@ -375,6 +385,9 @@ impl<'a> Session<'a> {
                 Ok(Outcome::Encoded(reply)) => {
                     put_tag(tag, output);
                     output.extend(reply);
+                }
+                Ok(Outcome::LatestReads(reads, end_lsn)) => {
+                    self.run_latest_reads(reads, end_lsn, output);
                 }
                 Ok(Outcome::LogEnd(result)) => {
                     if let Some(confirmation) = &mut self.confirmation {

@@ -160,3 +160,35 @@ async fn a_packed_read_has_the_answers_and_limits_of_its_text_form() {
     }
     client.call("PAGE.READ PACKED").await.expect_error("ERR wrong number of arguments");
 }
+
+#[tokio::test]
+async fn latest_reads_share_a_wait_but_keep_their_own_timeouts_and_arrival_times() {
+    let server = Server::start_replica().await;
+    let mut client = server.connect().await;
+    server.compute.set_replay_paused(true);
+    let old_lsn = server.log.commit_writes(&[(1, 0, b"old")]);
+    client.send("TAG 1 PAGE.READ TIMEOUT 60000 1 0 3\nTAG 2 PAGE.READ TIMEOUT 50 1 0 3").await;
+    expect_tag(&mut client, 2).await.expect_error("TIMEOUT");
+    server.compute.set_replay_paused(false);
+    assert_eq!(expect_tag(&mut client, 1).await.into_read().1, [(old_lsn.0, "old".into())]);
+
+    // The log has answered for read 3 before the commit, which read 4 must see.
+    let replies = &server.log.gates().status.replies;
+    replies.hold_all();
+    let periodic_reply = replies.wait_for_held().await;
+    client.send("TAG 3 PAGE.READ TIMEOUT 60000 1 0 3\nTAG 0 PING").await;
+    expect_tag(&mut client, 0).await;
+    periodic_reply.release();
+    let early_reply = replies.wait_for_held().await;
+    server.compute.set_replay_paused(true);
+    server.log.commit_writes(&[(1, 0, b"new")]);
+    client.send("TAG 4 PAGE.READ TIMEOUT 300 1 0 3\nTAG 0 PING").await;
+    expect_tag(&mut client, 0).await;
+    replies.open();
+    early_reply.release();
+    loop {
+        if let (4, reply) = receive_tagged(&mut client).await {
+            break reply.expect_error("TIMEOUT");
+        }
+    }
+}
