@@ -3,9 +3,10 @@
 # SKEW is the exponent of the keys' power-law popularity, and must not be 1.
 set -eu
 case "${1:-}" in
+  fleet-dashboards | fleet-read-after-commit) ;;
   dependent-misses | read-after-commit | commit-bursts | wide-commits | scattered-steps | scattered-reports) ;;
   *)
-    echo "usage: $0 dependent-misses|read-after-commit|commit-bursts|wide-commits|scattered-steps|scattered-reports [SEED [SKEW]]" >&2
+    echo "usage: $0 fleet-dashboards|fleet-read-after-commit|dependent-misses|read-after-commit|commit-bursts|wide-commits|scattered-steps|scattered-reports [SEED [SKEW]]" >&2
     exit 2
     ;;
 esac
@@ -45,6 +46,21 @@ BEGIN {
       payee = draw_popular_page()
       print_payment(session, payee)
       print_row(session, "replica-" draw_uniform(3), "query", "0;" payee "-" (payee + 2))
+    } else if (name == "fleet-read-after-commit") {
+      rate = 36000
+      if (rand() < 1 / 3) {
+        payee = draw_popular_page()
+        print_payment(session, payee)
+        print_row(session, "replica-" draw_uniform(12), "query", "0;" payee "-" (payee + 2))
+      } else print_row(200000 + session, "replica-" draw_uniform(12), "query", "0;" draw_rank(300) ";" draw_popular_page())
+    } else if (name == "fleet-dashboards") {
+      rate = 66000
+      if (rand() < 30 / 66) print_payment(session, draw_popular_page())
+      else {
+        pages = "0"
+        for (count = 2 + draw_uniform(4); count > 0; count--) pages = pages ";" draw_rank(300)
+        print_row(200000 + session, "replica-" draw_uniform(6), "query", pages ";" draw_popular_page() " " draw_cold_page())
+      }
     } else if (name == "commit-bursts") {
       rate = time_us % 5e6 >= 4e6 ? 100000 : 5000
       first_page = 2000 * int(time_us / 5e6)
