@@ -20,7 +20,7 @@ use porthold_routing::{Round, Rounds, run_with_timeout};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-/// For each connection.
+/// For each connection. One costs a tenth of the rate of `LATEST` reads, and four gain nothing.
 const MAX_ROUNDS_IN_FLIGHT: usize = 2;
 /// The limit for a new connection, and for each reply.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);

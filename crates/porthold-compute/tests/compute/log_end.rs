@@ -11,7 +11,7 @@ use porthold_core::{Deadline, LogBatch, LogFeed, LogService, LogStatus, Lsn, Res
 use porthold_memory::MemoryLog;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::*;
 
@@ -68,6 +68,10 @@ impl Replica {
         Self { compute, log, requests, signal_count }
     }
 
+    async fn receive_request(&mut self) -> EndRequest {
+        timeout(TIMEOUT, self.requests.recv()).await.unwrap().unwrap()
+    }
+
     fn spawn_snapshot(&self, position: Position) -> JoinHandle<Lsn> {
         let compute = self.compute.clone();
         tokio::spawn(
@@ -82,7 +86,7 @@ async fn a_read_takes_no_end_that_was_requested_before_it() {
     let mut replica = Replica::start(&cluster).await;
     replica.log.gates().status.requests.hold_all();
     let first_read = replica.spawn_snapshot(Position::Latest);
-    let (first_end, first_reply) = replica.requests.recv().await.unwrap();
+    let (first_end, first_reply) = replica.receive_request().await;
 
     let lsn = cluster.log.commit_writes(&[(1, 0, &[1])]);
     let later_reads = [(); 10].map(|()| replica.spawn_snapshot(Position::Latest));
@@ -108,7 +112,7 @@ async fn a_read_uses_a_status_if_the_end_is_refused_or_late() {
         let lsn = cluster.log.commit_writes(&[(1, 0, &[1])]);
         let started_at = Instant::now();
         let read = replica.spawn_snapshot(Position::Latest);
-        let _held_request = replica.requests.recv().await.filter(|_| !is_refused);
+        let _held_request = Some(replica.receive_request().await).filter(|_| !is_refused);
         assert_eq!(read.await.unwrap(), lsn);
         assert!(started_at.elapsed() <= Duration::from_millis(max_ms), "is_refused={is_refused}");
     }
