@@ -179,8 +179,13 @@ impl LoadPlan {
         let max_threads = (std::thread::available_parallelism()?.get() / 2)
             .min(session_count / share.count)
             .min(connection_count / if is_split_by_replica { 1 } else { share.count });
+        // Commands that are spread over many replicas find each one asleep, at any total rate.
+        let max_unbatched_threads = match workload.interface {
+            Interface::Resp => MAX_UNBATCHED_THREADS.max(own_replicas.len() as u64),
+            Interface::Client | Interface::SharedMemory => MAX_UNBATCHED_THREADS,
+        };
         let min_threads =
-            peak_rate.div_ceil(UNBATCHED_COMMANDS_PER_THREAD).min(MAX_UNBATCHED_THREADS);
+            peak_rate.div_ceil(UNBATCHED_COMMANDS_PER_THREAD).min(max_unbatched_threads);
         let required_threads = peak_rate.div_ceil(commands_per_thread).max(min_threads);
         let thread_count = workload
             .load_threads
