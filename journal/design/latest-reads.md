@@ -24,7 +24,7 @@ Each by itself, at 120,000 queries/s on a quiet Zen 3 machine, by the method of 
 The wait for replay fell from 560 us to under 30. Through `resp` the passes gained nothing: p50 was 3.4 ms with them and 3.0 without.
 Serving the woken connections first in a round gained nothing either.
 
-## The goal is still missed
+## What remained in 0.4.0
 
 Full-size runs of 834a0f7 with 512 sessions, on a host where the build took 85 s instead of 62:
 
@@ -39,3 +39,50 @@ Four steps take about 2 ms, and fetches add about 1.1 ms to the mean. That is ne
 
 Not built: a compute that asks the leader and a follower for their terms in parallel. It halves the hops, but doubles the first worker's messages, and
 changes who confirms the leadership in invariant 9. I estimate a gain of 0.15 to 0.3 ms. Two rounds in flight would gain about 0.15 ms.
+
+## A ReadIndex without gRPC or the Raft task
+
+Beside 30,000 commits/s, multiplexed `LATEST` reads ran at under half of Valkey's rate, on 1.5 of 4 cores: the sessions waited. A prototype priced the parts.
+A leader lease, which removes Raft's round, saved 380 us of a read. Releasing records at once saved 130 us. One future for a batch of reads raised an idle log's rate from 1.07 to 1.50 million/s.
+Pipelined gRPC rounds gained nothing. A bare round trip takes about 110 us here, so most of Raft's round was queueing: each message passed through HTTP/2 and the Raft task,
+on the thread that also takes the appends, and each heartbeat response made the library consider another append.
+
+| Option | Decision |
+|---|---|
+| A lease | Rejected: a clock would decide what a read returns |
+| The compute asks the leader and a follower in parallel | Not built. It saves a round trip, but the reader would confirm the leadership, and invariant 9 gives that to the leader |
+| Framed connections for the status, and Raft's heartbeats as before | Not built. It keeps the 380 us |
+| Every call to the log on framed connections | Not built. Writers and subscriptions rely on HTTP/2's flow control and on the keepalive below it |
+| **The leader asks its followers for their terms, on framed connections of the worker that has the request** | Built (f6eb424f) |
+| The reply carries the records up to its end | Not built. It would end the wait for replay, but puts the subscribers' bytes on the leader's link |
+
+It is still ReadIndex. The leader takes its commit position, and then a majority names its term. A node publishes a higher term before it sends any message in it,
+so a later leader cannot have been elected before the request arrived. Three details were not obvious:
+
+- The end comes from the entry table, and not from the published view. A subscriber on the leader can read a commit from the table first, and a session could carry that LSN to another replica.
+- A recovering follower has a term from its manifest, which an old disk makes too low. It names none.
+- The request carries no observation. So a reply counts only for the process, term and epoch of a status, in which the leader has checked the compute's history. Anything unusual selects a status, which keeps every rule about forwarding, restores and lost records in one place.
+
+Each of these mutations fails a test in `log_end.rs` of `porthold-log` or `porthold-compute`: ignoring the followers' answers, accepting a higher term, answering during recovery,
+accepting another leadership, and leaving a group open after its request. The last also fails the port's test of tagged reads.
+
+Records used to be released by ReadIndex heartbeats, to every subscriber. Those heartbeats are gone, so a subscriber now signals demand by itself.
+That also serves `MIN` reads with a new token, and passes through relays.
+
+Each part by itself, with temporary switches in one binary. `cargo bench --bench valkey -- --commits-per-second 30000 --depths --duration 800ms`, which is 16 connections with 32 reads each,
+on 4 cores of a quiet 32-vCPU AMD EPYC machine. Thousands of reads a second, in nine runs for the first rows and three for the others.
+
+| | Untagged | Tagged | Busy cores |
+|---|---|---|---|
+| Valkey | 924 to 1,203 | | 3.2 to 3.9 |
+| `MIN` | 2,390 to 2,842 | | 3.8 to 4.0 |
+| **`LATEST`, as built** | **775 to 930** | **835 to 926** | 2.6 to 2.8 |
+| With statuses over gRPC | 409 to 438 | 425 to 436 | 1.5 |
+| With no signal of demand | 269 to 278 | 269 to 283 | 1.0 |
+| With a future for each tagged read (before 7d263437) | 843 to 879 | 790 to 803 | 2.9 tagged |
+| With one connection for all four workers | 738 to 767 | 733 to 769 | 2.1 |
+| With one request in flight | 723 to 756 | 744 to 781 | 2.5 |
+| With four in flight | 824 to 870 | 869 to 892 | 2.6 |
+
+The rate doubled, and the median is 0.85 of Valkey's, so that goal is missed. A batch takes 0.6 ms, of which the three round trips (client, leader, follower) are about 0.33.
+The replica has a third of its time left. What remains to try is a request that leaves before the event loop's time slice ends, and records in the reply.

@@ -54,3 +54,19 @@ A promotion whose reply is lost may have fenced the old primary. The compute the
 as the log names it as the last writer. For the same reason a promoted replica that restarts takes the log
 back. A candidate that has never seen a writer waits ten times as long, so that it does not race the
 configured primary when a whole cluster starts.
+
+## What replay costs
+
+Two runs of `fleet-cache` at different query rates suggested that a replica costs half a core before it answers any query: 16 us a commit, where applying takes 2.
+I planned larger batches and a cheaper stream, and measured replay by itself first. These are of 0.4.0, on a busy Intel machine: seven replicas with warm caches of 2 GiB, beside 30,000 commits/s.
+
+| Queries/s on each | Cores of a child | Of a relay | Context switches a second, of a child |
+|---|---|---|---|
+| 100 | 0.095 to 0.101 | 0.146 to 0.164 | 1,200 to 1,300 |
+| 15,000 | 0.80 to 0.81 | 0.83 to 0.86 | 19,000 |
+
+So replay takes 3.2 us a commit, and 5 on a relay. About half of that is applying. The half core was the intercept of a straight line through a concave curve:
+at moderate rates nearly every step wakes a worker, and at higher ones they share wake-ups. Two replicas with 15,000 queries/s and only 100 commits/s still took 0.75 to 0.80 core each.
+
+Batches of 4 ms instead of 2 could save at most 0.025 core, and would double the age of a snapshot, so the interval stays. What changed is that
+[a read that waits ends the batching](latest-reads.md).
