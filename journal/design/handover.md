@@ -13,7 +13,7 @@ relays derive their tree from the cluster file, and only the client library knew
 | Embed the client library in each node | The same rule by construction, but `PING` cannot tell a stopping replica from a loading one, an idle client takes 1 s to notice, and nothing discovers a replica that no file lists |
 | Members as log records | One agreed view, but the log becomes a coordinator, and the view cannot change during the log's outage |
 | SWIM gossip | Constant cost for each node, but a change takes several rounds to spread, and the hot lists need a connection between each pair anyway |
-| Each compute watches every other | Chosen. A closed connection shows a death at once. With 200 replicas each sends 800 small messages a second |
+| Each compute watches every other | Chosen. A closed connection shows a death at once. The interval grows with the fleet, so each sends at most 200 heartbeats a second |
 
 Only the last was built. The watcher connects, so that the side that notices silence is the side that can reconnect.
 

@@ -16,6 +16,8 @@ use super::state::{Response, Shared, State};
 use super::{ClientOptions, NodeAddress, compute_deadline};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// The time from the loss of a replica to a refresh, which finds its replacement.
+const LOSS_REFRESH_DELAY: Duration = Duration::from_millis(200);
 /// The least interval between two searches for the primary.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -105,14 +107,18 @@ async fn ask_seed(
     Ok((database, nodes))
 }
 
-/// Refreshes the members periodically, and looks for the primary whenever a commit asks for that.
+/// Refreshes the members periodically and after the loss of a replica, and looks for the primary whenever a commit asks for that.
 pub(super) async fn run_discovery(shared: Arc<Shared>) {
     loop {
-        let request = timeout(REFRESH_INTERVAL, shared.primary_requests.notified()).await;
+        let is_search_requested = tokio::select! {
+            biased;
+            () = shared.primary_requests.notified() => true,
+            _ = timeout(REFRESH_INTERVAL, wait_for_lost_replica(&shared)) => false,
+        };
         // A deposed primary may not know of its successor.
         let failed_index = shared.state.lock().primary_index;
         let route = Route::Any { preferred_index: None, failed_index };
-        if request.is_err() {
+        if !is_search_requested {
             refresh_members(&shared, route).await;
         } else if shared.state.lock().has_node_to_search() {
             search_primary(&shared, route).await;
@@ -122,6 +128,20 @@ pub(super) async fn run_discovery(shared: Arc<Shared>) {
         if state.find_reachable_primary().is_none() && Instant::now() < state.primary_deadline {
             shared.primary_requests.notify_one();
         }
+    }
+}
+
+/// Returns `LOSS_REFRESH_DELAY` after a replica has become unreachable. Cancel safe.
+async fn wait_for_lost_replica(shared: &Shared) {
+    let mut last_count = 0;
+    loop {
+        let change = shared.route_changes.notified();
+        let count = shared.state.lock().count_reachable_replicas();
+        if count < last_count {
+            return sleep(LOSS_REFRESH_DELAY).await;
+        }
+        last_count = count;
+        change.await;
     }
 }
 
@@ -170,6 +190,13 @@ async fn wait_for_epoch(shared: &Shared, epoch: u64) -> Option<usize> {
 }
 
 impl State {
+    fn count_reachable_replicas(&self) -> usize {
+        let nodes = self.nodes.iter().enumerate();
+        nodes
+            .filter(|(index, node)| node.is_reachable && Some(*index) != self.primary_index)
+            .count()
+    }
+
     /// Returns false if only the primary is reachable. It would name itself, over a link that may be full.
     fn has_node_to_search(&self) -> bool {
         let Some(primary_index) = self.find_reachable_primary() else { return true };

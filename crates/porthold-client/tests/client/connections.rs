@@ -23,6 +23,25 @@ async fn discovers_the_cluster_past_a_paused_seed_and_then_a_new_member() {
 }
 
 #[tokio::test]
+async fn refreshes_the_members_after_each_loss_of_a_replica() {
+    const LOSS_COUNT: usize = 4;
+    let cluster = MockCluster::start(2 + LOSS_COUNT).await;
+    let client = cluster.connect_client().await;
+    let count_listings =
+        || cluster.lock_state().nodes.iter().map(|it| it.listing_count).sum::<usize>();
+    let replace_replicas = async {
+        for index in 1..=LOSS_COUNT {
+            let listing_count = count_listings();
+            cluster.lock_state().nodes[index].is_stopped = true;
+            wait_until(|| !client.list_nodes()[index].is_ready).await;
+            wait_until(|| count_listings() > listing_count).await;
+        }
+    };
+    // The periodic refreshes alone take 5 s each.
+    tokio::time::timeout(Duration::from_secs(15), replace_replicas).await.unwrap();
+}
+
+#[tokio::test]
 async fn reconnects_to_a_restarted_node_that_is_listed_at_an_old_address() {
     let cluster = MockCluster::start(2).await;
     let client = cluster.connect_client().await;

@@ -16,16 +16,18 @@ use super::hot_lists::Outbox;
 use super::messages::{Announcement, ComputeAddress, ListChunk, MAX_MESSAGE_BYTES};
 use super::{HotList, Membership};
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A compute that is silent for this long is absent.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// Limits a compute to 200 heartbeats a second in all.
+const HEARTBEAT_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(5);
+/// A compute that is silent for this many of its intervals is absent.
+const SILENT_HEARTBEAT_COUNT: u32 = 4;
 /// Bounds connecting, sending, and the rest of a silence, after which the connection is closed.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A compute that starts connects to this one, which ends the delay.
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// How often an announcement lists the computes, for those that are in neither's cluster file.
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);
-/// A chunk must arrive within `SILENCE_TIMEOUT`, also beside those of all other computes.
+/// A chunk must arrive as soon as a heartbeat, also beside those of all other computes.
 const MAX_CHUNK_BYTES: usize = 32 << 10;
 /// A hot list has at most 5 bytes for each page of a cache.
 const MAX_LIST_BYTES: usize = 256 << 20;
@@ -94,8 +96,10 @@ impl Membership {
         send_message(&mut connection, &self.get_local_address()).await?;
         let name = self.directory.lock().get_node(index).name.clone();
         let mut list_buffer = Vec::new();
+        let mut interval = MIN_HEARTBEAT_INTERVAL;
         loop {
-            let announcement = self.receive_announcement(index, &mut connection).await?;
+            let announcement = self.receive_announcement(index, &mut connection, interval).await?;
+            interval = Duration::from_millis(announcement.interval_ms.into());
             if announcement.name != name {
                 return Err(Error::Invalid(format!(
                     "{address} is the address of {}, not of {name}",
@@ -120,8 +124,11 @@ impl Membership {
         &self,
         index: usize,
         connection: &mut FramedConnection,
+        interval: Duration,
     ) -> Result<Announcement> {
-        if let Ok(result) = timeout(SILENCE_TIMEOUT, receive_message(connection)).await {
+        if let Ok(result) =
+            timeout(SILENT_HEARTBEAT_COUNT * interval, receive_message(connection)).await
+        {
             return result;
         }
         self.update_directory(|directory| directory.record_failure(index, Instant::now()));
@@ -177,10 +184,13 @@ impl Membership {
                 last_list_id = list.id;
                 unsent_list = Some(list);
             }
+            let member_count = self.get_view().list_members().len() as u32;
+            let interval = MIN_HEARTBEAT_INTERVAL.max(HEARTBEAT_INTERVAL_PER_MEMBER * member_count);
             let mut announcement = Announcement {
                 name: name.clone(),
                 state: state.into(),
                 computes: Vec::new(),
+                interval_ms: interval.as_millis() as u32,
                 loaded_list_id,
                 list_chunk: take_chunk(&mut unsent_list),
             };
@@ -191,7 +201,7 @@ impl Membership {
             send_message(&mut connection, &announcement).await?;
             if unsent_list.is_none() && new_list.is_none() {
                 tokio::select! {
-                    () = sleep(HEARTBEAT_INTERVAL) => {}
+                    () = sleep(interval) => {}
                     _ = outbox.changed() => {}
                     _ = changes.wait_for(|()| self.get_local_state() != state) => {}
                 }

@@ -34,6 +34,9 @@ pub(super) struct Announcement {
     pub loaded_list_id: u64,
     #[prost(message, optional, tag = "5")]
     pub list_chunk: Option<ListChunk>,
+    /// The longest time until the next announcement.
+    #[prost(uint32, tag = "6")]
+    pub interval_ms: u32,
 }
 
 /// The next part of a [`HotList`](super::HotList). A list is sent whole before another starts.
