@@ -48,12 +48,19 @@ pub struct CacheBuilder {
     services: CacheServices,
     copy_sources: Vec<Arc<dyn CopySource>>,
     observers: Vec<Arc<dyn CacheObserver>>,
+    is_attachable: bool,
 }
 
 impl CacheBuilder {
     /// Starts with no copy source and no observer.
     pub fn new(config: CacheConfig, services: CacheServices) -> Self {
-        Self { config, services, copy_sources: Vec::new(), observers: Vec::new() }
+        Self {
+            config,
+            services,
+            copy_sources: Vec::new(),
+            observers: Vec::new(),
+            is_attachable: false,
+        }
     }
 
     /// Adds a source, which a miss asks after those added before, and before the page service. The cache
@@ -69,6 +76,12 @@ impl CacheBuilder {
         self
     }
 
+    /// Lets other processes map the cache with [`AttachedCache`](crate::AttachedCache). Their reads hit
+    /// only if it is in [`CacheConfig::shared_memory`] too. See `journal/design/attached-memory.md`.
+    pub fn allow_readers(self) -> Self {
+        Self { is_attachable: true, ..self }
+    }
+
     /// Creates the cache and its writer, as [`Cache::new`] does.
     ///
     /// # Errors
@@ -76,13 +89,12 @@ impl CacheBuilder {
     /// [`Error::Invalid`](porthold_core::Error::Invalid) if a setting is out of range, there are over 8 copy
     /// sources, or the name of one is invalid or repeated.
     pub fn build(self, start_lsn: Lsn) -> Result<(Cache, CacheWriter)> {
-        let Self { config, services, copy_sources, observers } = self;
+        let Self { config, services, copy_sources, observers, is_attachable } = self;
         config.validate()?;
         let copy_sources = CopySourceList::new(copy_sources)?;
-        let mut pool = FramePool::new(&config)?;
+        let mut pool = FramePool::create(&config, is_attachable)?;
         pool.policy.copy_filter = copy_sources.create_copy_filter();
-        let context =
-            CacheContext::new(config, pool.table().clone(), services, copy_sources, observers);
+        let context = CacheContext::new(config, &pool, services, copy_sources, observers);
         let state = CacheState::new(&context, pool);
         let inner = Arc::new_cyclic(|weak_inner| CacheInner {
             sample: ReadSample::new(),

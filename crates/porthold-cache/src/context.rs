@@ -12,6 +12,7 @@ use crate::config::CacheConfig;
 use crate::frames::FrameTable;
 use crate::guarded_redo::GuardedRedo;
 use crate::metrics::Metrics;
+use crate::pool::{FramePool, ReaderFiles};
 use crate::source::{CacheEvent, CacheObserver, CacheServices, CopySourceList, ServiceSources};
 use crate::sync::Mutex;
 
@@ -19,6 +20,7 @@ const HORIZON_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct CacheContext {
     pub(crate) frames: Arc<FrameTable>,
+    pub(crate) reader_files: Option<Arc<ReaderFiles>>,
     pub(crate) divergence: Arc<DivergenceLatch>,
     pub(crate) metrics: Metrics,
     pub(crate) config: CacheConfig,
@@ -38,13 +40,14 @@ impl CacheContext {
     /// Must be called inside the cache's runtime.
     pub(crate) fn new(
         config: CacheConfig,
-        frames: Arc<FrameTable>,
+        pool: &FramePool,
         services: CacheServices,
         copy_sources: CopySourceList,
         observers: Vec<Arc<dyn CacheObserver>>,
     ) -> Self {
         Self {
-            frames,
+            frames: pool.table().clone(),
+            reader_files: pool.reader_files.clone(),
             divergence: Arc::default(),
             metrics: Metrics::new(),
             sources: ServiceSources::new(&config, &services),

@@ -12,7 +12,9 @@
 //!    image and eviction. It is never held across a request or the copy of a fetched page, and replay
 //!    holds it for a bounded chunk.
 //! 3. Nothing waits for a reader. A frame that a [`PageGuard`] borrows is copied on write.
+//! 4. Other processes copy frames in the same way, through an [`AttachedCache`].
 
+mod attached;
 mod builder;
 mod cache;
 mod catch_up;
@@ -46,6 +48,7 @@ mod state;
 mod sync;
 mod tuning;
 
+pub use attached::AttachedCache;
 pub use builder::CacheBuilder;
 pub use cache::Cache;
 pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};

@@ -1,7 +1,5 @@
 //! Replay: applying durable changes and publishing LSNs (invariant 3).
 
-use std::sync::atomic::Ordering::Release;
-
 use porthold_core::{Change, Error, Lineage, LogPosition, Lsn, Result};
 use smallvec::SmallVec;
 
@@ -81,6 +79,7 @@ impl CacheWriter {
             if self.claim_shared_file(state, lsn) {
                 self.start_catch_up(state);
             }
+            self.set_visible_lsn(lsn);
         }
     }
 
@@ -169,7 +168,8 @@ impl CacheWriter {
     }
 
     fn set_visible_lsn(&self, lsn: Lsn) {
-        self.cache.0.context.frames.control.visible_lsn.store(lsn.0, Release);
+        let epoch_id = self.locate(lsn).map(|position| position.epoch_id);
+        self.cache.0.context.frames.control.publish_position(lsn, epoch_id);
         self.cache.0.publication.notify_waiters();
     }
 

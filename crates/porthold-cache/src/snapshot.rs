@@ -105,14 +105,7 @@ impl<'a> Snapshot<'a> {
 
     #[inline(always)]
     fn prefetch_frames(self, slices: &[Slice]) {
-        let frames = &self.cache.context.frames;
-        slices.iter().for_each(|slice| frames.prefetch_bucket(slice.page));
-        slices
-            .iter()
-            .for_each(|slice| frames.prefetch_frame(slice.page, slice.offset, slice.length));
-        for slice in slices {
-            frames.prefetch_collision(slice.page, slice.offset, slice.length);
-        }
+        self.cache.context.frames.prefetch_slices(slices.iter().copied());
     }
 
     /// Fills `output` with the bytes of `page` from `offset`, fetching the page if needed.

@@ -24,6 +24,15 @@ pub(crate) async fn run_tuner(cache: Weak<CacheInner>) {
             });
             cache.sample.set_interval(tuner.get_sample_interval());
             cache.sample.drain().for_each(|page| tuner.record_read(page));
+            let frames = &cache.context.frames;
+            if let Some(hints) = frames.find_used_hints() {
+                let mask = tuner.get_sample_interval() as u64 - 1;
+                // Storing an unchanged mask would still invalidate a cache line that every hit reads.
+                if frames.control.sample_mask.get() != mask {
+                    frames.control.sample_mask.set(mask);
+                }
+                hints.sample.drain().for_each(|page| tuner.record_read(page));
+            }
             cache.context.metrics.add_estimated_misses(tuner.take_estimated_misses());
             cache.state.lock().pool.set_frequency_weight(tuner.get_weight());
         }

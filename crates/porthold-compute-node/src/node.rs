@@ -103,6 +103,7 @@ pub async fn start_node_with(
     config.cache.shared_memory = shared_memory_path
         .clone()
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
+    config.is_attachable = true;
     config.cache.preallocate = transport.workers().are_pinned();
     let membership = Membership::new(&context);
     configure(&mut config);

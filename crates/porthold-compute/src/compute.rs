@@ -184,6 +184,9 @@ pub(crate) fn create_shared(
     let log_index = config.use_log_index.then(|| log.clone() as Arc<dyn LogIndex>);
     let services = CacheServices { pages, log: log_index, redo: Arc::new(PatchRedo) };
     let mut builder = CacheBuilder::new(config.cache.clone(), services);
+    if config.is_attachable {
+        builder = builder.allow_readers();
+    }
     for source in &config.copy_sources {
         builder = builder.add_copy_source(source.clone());
     }

@@ -38,6 +38,9 @@ pub struct ComputeConfig {
     pub copy_sources: Vec<Arc<dyn CopySource>>,
     /// The observers of the cache. Each follows one cache, so another compute needs its own.
     pub cache_observers: Vec<Arc<dyn CacheObserver>>,
+    /// Whether other processes can [map the cache](porthold_cache::AttachedCache). It is off because it
+    /// takes three descriptors, and only a compute node has such readers.
+    pub is_attachable: bool,
     /// Whether the compute starts as the primary.
     pub start_role: StartRole,
     /// Whether a replica takes over by itself when no writer is active. A candidate keeps the
@@ -124,6 +127,7 @@ impl ComputeConfig {
             },
             copy_sources: Vec::new(),
             cache_observers: Vec::new(),
+            is_attachable: false,
             start_role: StartRole::Replica,
             is_candidate: false,
             use_log_index: true,

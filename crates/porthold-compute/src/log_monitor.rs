@@ -145,6 +145,10 @@ impl Shared {
     /// Records that the visible LSN has reached the end returned by a request sent at `sent_at`.
     pub fn extend_freshness(&self, sent_at: Duration) {
         self.monitor.freshness.extend_to(sent_at.saturating_add(self.config.max_staleness));
+        if self.config.is_attachable {
+            self.cache
+                .publish_freshness(|| self.monitor.freshness.get_remaining_time(&self.uptime));
+        }
     }
 }
 

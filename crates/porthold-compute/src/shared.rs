@@ -230,6 +230,7 @@ impl Shared {
     /// Makes every later request fail.
     pub fn stop(&self) {
         self.is_stop_requested.store(true, Ordering::Relaxed);
+        self.cache.stop_readers();
         self.close_sequencer();
     }
 

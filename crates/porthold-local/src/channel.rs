@@ -479,7 +479,7 @@ impl Channel {
         }
         // The next handshake must cover the LSNs of these replies (invariant 12).
         if !self.view.observe_position() {
-            return Err(describe_loss("the node has restarted"));
+            return Err(describe_loss("the node stopped while its epoch was changing"));
         }
         let input = std::mem::take(&mut link.input);
         let consumed_bytes = self.handle_replies(&input)?;

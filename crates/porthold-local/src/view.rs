@@ -1,57 +1,139 @@
-//! The reader's view of the node's cache. The node shares no memory yet, so every read is a miss.
+//! The reader's view of the node's cache: hits, and how much of the log's history it has seen.
 
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
+use porthold_cache::AttachedCache;
 use porthold_client::Slice;
-use porthold_core::{LogPosition, Lsn, PageId, Result};
+use porthold_core::{Error, LogPosition, Lsn, PageId, Result};
 
 use crate::Position;
 use crate::request::Miss;
 
+/// Lookups whose memory accesses overlap in a batched read.
+const PIPELINE_WIDTH: usize = 16;
+/// The node changes its epoch with three stores, unless it is descheduled between them.
+const MAX_POSITION_ATTEMPTS: usize = 1000;
+
 #[derive(Clone, Default)]
 pub(crate) struct View {
+    /// The cache of the last handshake, whose node may have exited since.
+    cache: Option<Arc<AttachedCache>>,
+    /// The highest LSN that `cache` is known to have published. Reads up to it need not load the
+    /// visible LSN, which replay changes all the time.
+    published_lsn: Lsn,
+    /// It covers every LSN that this reader has read at. Each handshake proves it (invariant 12).
     position: LogPosition,
 }
 
 impl View {
-    pub fn attach_cache(&mut self, _descriptors: Vec<OwnedFd>) -> Result<()> {
+    /// Maps the cache of a node whose history contains [`Self::position`].
+    pub fn attach_cache(&mut self, descriptors: Vec<OwnedFd>) -> Result<()> {
+        let cache = AttachedCache::map(descriptors)
+            .map_err(|error| Error::Invalid(format!("cannot map the node's cache: {error}")))?;
+        // The old mapping has its page tables, and clones share it.
+        if !self.cache.as_ref().is_some_and(|old_cache| old_cache.is_same_cache(&cache)) {
+            self.cache = Some(Arc::new(cache));
+            self.published_lsn = Lsn(0);
+        }
         Ok(())
     }
 
-    pub fn detach_cache(&mut self) {}
+    pub fn detach_cache(&mut self) {
+        self.cache = None;
+    }
 
     pub fn position(&self) -> LogPosition {
         self.position
     }
 
+    /// Advances [`Self::position`] to the visible LSN. Returns false if that has no known epoch.
+    #[inline]
     pub fn observe_position(&mut self) -> bool {
+        let Some(cache) = &self.cache else { return false };
+        let Some(position) = (0..MAX_POSITION_ATTEMPTS).find_map(|_| cache.get_position()) else {
+            return false;
+        };
+        self.published_lsn = position.lsn;
+        // A restarted node may not have replayed all that its predecessor had.
+        if position.lsn > self.position.lsn {
+            self.position = position;
+        }
         true
     }
 
-    pub fn choose_lsn(&mut self, _position: Position, _token: Lsn) -> Option<Lsn> {
-        None
+    /// Returns the cache, if it has published `lsn`.
+    #[inline(always)]
+    fn find_cache(&mut self, lsn: Lsn) -> Option<&AttachedCache> {
+        if lsn > self.published_lsn {
+            self.observe_position();
+        }
+        self.cache.as_deref().filter(|_| lsn <= self.published_lsn)
     }
 
-    pub fn contains_page(&self, _page: PageId) -> bool {
-        false
+    /// Returns the LSN of `position` for a session with `token`, unless only the node can choose it.
+    #[inline]
+    pub fn choose_lsn(&mut self, position: Position, token: Lsn) -> Option<Lsn> {
+        let (lsn, min_lsn) = match position {
+            Position::Latest => return None,
+            Position::Min(min_lsn) => {
+                // The LSN must be read after the freshness, which vouches only for those from its own.
+                if !self.cache.as_ref()?.is_fresh() || !self.observe_position() {
+                    return None;
+                }
+                (self.published_lsn, min_lsn)
+            }
+            Position::At(lsn) => (lsn, Lsn(0)),
+        };
+        let cache = self.find_cache(lsn.max(min_lsn).max(token))?;
+        let is_recent = matches!(position, Position::At(_)) || lsn >= min_lsn.max(token);
+        let are_tokens_valid = cache.is_token_valid(token) && cache.is_token_valid(min_lsn);
+        (is_recent && are_tokens_valid && cache.is_readable(lsn)).then_some(lsn)
     }
 
-    pub fn read_page(&mut self, _: Lsn, _: PageId, _: usize, _: &mut [u8]) -> Option<Lsn> {
-        None
+    pub fn contains_page(&self, page: PageId) -> bool {
+        self.cache.as_ref().is_some_and(|cache| cache.contains_page(page))
     }
 
+    #[inline(always)]
+    pub fn read_page(
+        &mut self,
+        lsn: Lsn,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
+        self.find_cache(lsn)?.try_read(lsn, page, offset, output)
+    }
+
+    /// Copies the hits among `slices`, which fit the buffers, and reports the others in order.
+    #[inline]
     pub fn read_batch(
         &mut self,
-        _lsn: Lsn,
+        lsn: Lsn,
         slices: &[Slice],
-        _output: &mut [u8],
-        _page_lsns: &mut [Lsn],
+        output: &mut [u8],
+        page_lsns: &mut [Lsn],
         mut report_miss: impl FnMut(Miss),
     ) {
+        let cache = self.find_cache(lsn);
+        let mut index = 0;
         let mut output_offset = 0;
-        for (index, &slice) in slices.iter().enumerate() {
-            report_miss(Miss { slice, index, output_offset });
-            output_offset += slice.length;
+        for chunk in slices.chunks(PIPELINE_WIDTH) {
+            if let Some(cache) = cache.filter(|_| chunk.len() > 1) {
+                cache.prefetch_slices(chunk.iter().map(|&Slice { page, offset, length }| {
+                    porthold_cache::Slice { page, offset, length }
+                }));
+            }
+            for &slice in chunk {
+                let bytes = &mut output[output_offset..][..slice.length];
+                match cache.and_then(|cache| cache.try_read(lsn, slice.page, slice.offset, bytes)) {
+                    Some(page_lsn) => page_lsns[index] = page_lsn,
+                    None => report_miss(Miss { slice, index, output_offset }),
+                }
+                index += 1;
+                output_offset += slice.length;
+            }
         }
     }
 }

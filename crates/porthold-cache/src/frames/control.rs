@@ -1,19 +1,37 @@
 //! The scalars that a reader needs besides the frames.
+#![allow(unsafe_code)]
 
-use porthold_core::Lsn;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use porthold_core::{EpochId, LogPosition, Lsn};
 
 use super::state::GENERATION_STEP;
 use super::undo::UndoControl;
-use crate::sync::{AtomicU16, AtomicU32, AtomicU64, CacheAligned};
+use crate::memory::Atomics;
+use crate::sync::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, CacheAligned, fence};
+
+/// The value of `epoch_id` while it changes, and without a lineage.
+const UNKNOWN_EPOCH: u64 = u64::MAX;
+
+/// What an attached reader needs to map the rest. It is written once.
+#[repr(C, align(64))]
+pub(crate) struct ControlHeader {
+    /// No version may move it.
+    pub(crate) layout_version: AtomicU64,
+    pub(crate) page_size: AtomicU64,
+    pub(crate) max_frame_count: AtomicU64,
+    /// What this process has stored in the shared file, or 0.
+    pub(crate) owner_id: AtomicU64,
+}
 
 /// Only the cache's owner writes these. The block has a fixed layout and no pointer, so that it can be
 /// mapped into another process.
 ///
-/// Every hit loads the first cache line, which seldom changes. Each value that replay changes all the
+/// Every hit loads the cache line after the header, which seldom changes. Each value that replay changes all the
 /// time has a line of its own.
-#[derive(Default)]
 #[repr(C)]
 pub(crate) struct ControlBlock {
+    pub(crate) header: ControlHeader,
     pub(crate) bucket_count: AtomicU64,
     /// The lowest readable LSN.
     pub(crate) horizon: AtomicU64,
@@ -21,25 +39,64 @@ pub(crate) struct ControlBlock {
     pub(crate) gaps_end_lsn: AtomicU64,
     /// [`LsnGaps::get_min_page_lsn`](porthold_core::LsnGaps::get_min_page_lsn) of the lineage.
     pub(crate) min_page_lsn: AtomicU64,
+    /// The epoch of `visible_lsn`.
+    epoch_id: AtomicU64,
+    /// A copy of the mask of the owner's sample of reads.
+    pub(crate) sample_mask: AtomicU64,
     /// The state of a current frame. Changing it makes every resident frame stale at once.
     pub(crate) generation: AtomicU32,
     /// A copy of the pool's limit.
     pub(crate) frame_limit: AtomicU32,
     /// A copy of the eviction policy's tick.
     pub(crate) tick: AtomicU16,
+    /// Flags for attached readers. See [`Cache::stop_readers`](crate::Cache::stop_readers).
+    pub(crate) is_stopped: AtomicU8,
+    pub(crate) has_diverged: AtomicU8,
     /// The newest published LSN.
     pub(crate) visible_lsn: CacheAligned<AtomicU64>,
+    /// The reading of `CLOCK_BOOTTIME` until which `visible_lsn` counts as recent.
+    pub(crate) fresh_until_ns: CacheAligned<AtomicU64>,
     pub(super) undo: UndoControl,
 }
+
+// SAFETY: every field consists of atomic integers, and nothing reads the padding.
+unsafe impl Atomics for ControlBlock {}
 
 const _: () = assert!(std::mem::offset_of!(ControlBlock, visible_lsn) == 128);
 
 impl ControlBlock {
-    pub(super) fn new() -> Self {
-        let control = Self { undo: UndoControl::new(), ..Self::default() };
-        control.bucket_count.set(1);
-        control.generation.set(GENERATION_STEP);
-        control
+    /// Initializes a block of zeros.
+    pub(super) fn initialize(&self) {
+        self.undo.initialize();
+        self.bucket_count.set(1);
+        self.epoch_id.set(UNKNOWN_EPOCH);
+        self.sample_mask.set(u64::MAX);
+        self.generation.set(GENERATION_STEP);
+    }
+
+    /// Makes `lsn` visible. Only one thread may call it. An epoch's id never returns, so it serves as
+    /// the sequence number of the pair.
+    pub(crate) fn publish_position(&self, lsn: Lsn, epoch_id: Option<EpochId>) {
+        let epoch_id = epoch_id.map_or(UNKNOWN_EPOCH, |id| id.0);
+        let is_new_epoch = epoch_id != self.epoch_id.get();
+        if is_new_epoch {
+            self.epoch_id.set(UNKNOWN_EPOCH);
+        }
+        self.visible_lsn.store(lsn.0, Release);
+        if is_new_epoch {
+            self.epoch_id.store(epoch_id, Release);
+        }
+    }
+
+    /// Returns the last position that was published, unless its epoch is unknown or changing.
+    #[inline]
+    pub(crate) fn load_position(&self) -> Option<LogPosition> {
+        let epoch_id = self.epoch_id.get();
+        fence(Acquire);
+        let lsn = Lsn(self.visible_lsn.get());
+        fence(Acquire);
+        let is_known = epoch_id != UNKNOWN_EPOCH && epoch_id == self.epoch_id.get();
+        is_known.then_some(LogPosition { epoch_id: EpochId(epoch_id), lsn })
     }
 
     /// Returns the `page_lsn` that a read at `read_lsn` reports for a page whose last record is at

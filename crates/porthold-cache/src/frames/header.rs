@@ -7,17 +7,19 @@ use porthold_core::Lsn;
 
 use super::usage::Usage;
 use crate::memory::Atomics;
-use crate::sync::{AtomicU8, AtomicU16, AtomicU32, AtomicU64};
+use crate::sync::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, fence};
 
 /// The index of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct FrameId(pub(crate) u32);
 
-/// Returns the frame that a link of a hash chain leads to. The acquire load keeps a reader from
-/// seeing what an earlier process left in that frame's header.
+/// Returns the frame that a link of a hash chain leads to. The fence keeps a reader from seeing what an
+/// earlier process left in that frame's header. Rust allows only relaxed loads of read-only memory.
 #[inline(always)]
 pub(super) fn load_link(link: &AtomicU32) -> Option<FrameId> {
-    link.load(Acquire).checked_sub(1).map(FrameId)
+    let value = link.get();
+    fence(Acquire);
+    value.checked_sub(1).map(FrameId)
 }
 
 pub(super) fn store_link(link: &AtomicU32, frame: Option<FrameId>) {

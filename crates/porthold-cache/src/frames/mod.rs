@@ -3,6 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `header`, `state`, `usage` | A frame's metadata |
+//! | `hints` | The usage that attached readers record |
 //! | `control` | The scalars that readers load |
 //! | `table` | The frames, and the hash table over them |
 //! | `undo` | Previous contents of changed bytes |
@@ -17,6 +18,7 @@ mod guard;
 #[cfg(test)]
 mod guard_tests;
 mod header;
+mod hints;
 #[cfg(test)]
 mod interleaving_tests;
 #[cfg(test)]
@@ -31,11 +33,13 @@ mod undo;
 mod usage;
 mod writer;
 
+pub(crate) use control::ControlBlock;
 pub use guard::PageGuard;
 pub(crate) use header::{FrameHeader, FrameId, Version};
-pub(crate) use reader::{FrameReader, NullRecorder};
+pub(crate) use hints::UsageHints;
+pub(crate) use reader::{FrameReader, NullRecorder, UsageRecorder};
 pub(crate) use reservation::ReservedFrame;
-pub(crate) use table::{BUCKETS_PER_FRAME, FrameTable};
-pub(crate) use undo::MAX_UNDO_BYTES;
+pub(crate) use table::{BUCKETS_PER_FRAME, FrameRegions, FrameTable};
+pub(crate) use undo::{MAX_UNDO_BYTES, RING_BYTES};
 pub(crate) use usage::{FREQUENCY_COUNT, Usage};
 pub(crate) use writer::FrameWriter;

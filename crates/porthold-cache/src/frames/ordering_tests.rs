@@ -4,16 +4,21 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
-use porthold_core::{Change, Lsn, PageId, PageRange};
+use porthold_core::{Change, EpochId, EpochStart, Lineage, Lsn, PageId, PageRange};
 use porthold_memory::{MemoryLog, MemoryPages};
 
 use super::FrameId;
 use super::test_pages::{FillRedo, PAGE_SIZE, compute_byte, install_page};
 use super::undo::CHECKPOINT_INTERVAL;
+use crate::memory::{MappedValue, Region};
 use crate::model_checking::{LoomScope, Site, VISITED_SITES, WEAKENED_SITE};
-use crate::{Cache, CacheConfig, CacheServices, CacheWriter};
+use crate::pool::replace_owner;
+use crate::sync::AtomicU64;
+use crate::{AttachedCache, Cache, CacheConfig, CacheServices, CacheWriter};
 
 const PREEMPTION_BOUND: usize = 2;
 /// Enough to print a backtrace.
@@ -108,7 +113,82 @@ const OLD_VERSION: Scenario = Scenario {
     ..CHANGE
 };
 
-const SCENARIOS: [Scenario; 10] = [
+/// Attaches to the same addresses, since loom would not relate those of a second mapping.
+fn attach_reader(writer: &mut CacheWriter) {
+    resize_undo(writer, 1 << 10);
+    writer.set_lineage(Lineage::from_iter([EPOCHS[0]]));
+    let owner_id = MappedValue::new(Region::reserve(size_of::<u64>()).unwrap());
+    let reader = AttachedCache::new(writer.cache().0.context.frames.clone(), owner_id);
+    ATTACHED.set(Some(Rc::new(reader)));
+}
+
+fn get_attached_reader() -> Rc<AttachedCache> {
+    ATTACHED.with_borrow(Clone::clone).unwrap()
+}
+
+fn copy_attached(_: &Cache) -> bool {
+    let reader = get_attached_reader();
+    let is_fresh = reader.is_fresh();
+    let Some(position) = reader.get_position() else { return false };
+    assert!(!is_fresh || position.lsn == Lsn(2));
+    let mut bytes = [0; SLICE.end - SLICE.start];
+    let page_lsn = reader.try_read(position.lsn, PageId(0), SLICE.start, &mut bytes);
+    let expected = (position.lsn, bytes.map(|_| compute_byte(0, position.lsn.0)));
+    page_lsn.inspect(|&page_lsn| assert_eq!((page_lsn, bytes), expected)).is_some()
+}
+
+const EPOCHS: [EpochStart; 2] = [
+    EpochStart { after_lsn: Lsn(0), id: EpochId(7) },
+    EpochStart { after_lsn: Lsn(1), id: EpochId(8) },
+];
+
+const ATTACHED_CHANGE: Scenario = Scenario {
+    name: "attached copy beside a change that makes the cache fresh",
+    prepare: attach_reader,
+    write: |writer| {
+        commit_change(writer);
+        writer.cache().publish_freshness(|| Duration::from_secs(3600));
+    },
+    read: copy_attached,
+    ..CHANGE
+};
+
+const SCENARIOS: [Scenario; 15] = [
+    ATTACHED_CHANGE,
+    Scenario {
+        name: "attached position beside a new epoch",
+        write: |writer| {
+            writer.cache().0.context.frames.control.publish_position(Lsn(2), Some(EPOCHS[1].id));
+        },
+        read: |_| {
+            let position = get_attached_reader().get_position();
+            position.inspect(|it| assert!(Lineage::from_iter(EPOCHS).contains(*it))).is_some()
+        },
+        ..ATTACHED_CHANGE
+    },
+    Scenario {
+        name: "attached copy beside a new owner that repeats the frame's sequence number",
+        write: |writer| {
+            replace_owner(&get_attached_reader().owner_id, 1);
+            let pool = &mut writer.cache().0.state.lock().pool;
+            let table = pool.table().clone();
+            let version = table.get_header(FrameId(0)).load_version();
+            pool.writer.adopt(FrameId(0));
+            let mut frame = pool.writer.reserve(FrameId(0)).unwrap();
+            frame.fill(&table, &[0xff; PAGE_SIZE]);
+            pool.writer.edit_reserved(frame, PageId(0), version).set_state(table.get_generation());
+        },
+        ..ATTACHED_CHANGE
+    },
+    Scenario {
+        name: "attached copy beside a new owner that empties the file",
+        write: |writer| {
+            replace_owner(&get_attached_reader().owner_id, 1);
+            let images = &writer.cache().0.context.frames.images;
+            images.as_atomics::<AtomicU64>()[SLICE.start / 8].set(0);
+        },
+        ..ATTACHED_CHANGE
+    },
     CHANGE,
     Scenario { name: "guard beside a change", read: borrow_newest, ..CHANGE },
     REUSE,
@@ -155,11 +235,25 @@ const SCENARIOS: [Scenario; 10] = [
         read: borrow_newest,
         ..CHANGE
     },
+    Scenario {
+        name: "the end of the gaps beside the first LSN above it",
+        write: |writer| {
+            writer.cache().0.context.frames.control.gaps_end_lsn.set(1);
+            writer.publish(Lsn(2));
+        },
+        read: |cache| {
+            let is_published = cache.visible_lsn() == Lsn(2);
+            assert!(!is_published || cache.0.context.frames.control.gaps_end_lsn.get() == 1);
+            is_published
+        },
+        ..CHANGE
+    },
 ];
 
 thread_local! {
     /// Whether the reader hit, in each execution.
     static HITS: RefCell<Vec<bool>> = RefCell::default();
+    static ATTACHED: RefCell<Option<Rc<AttachedCache>>> = RefCell::default();
 }
 
 fn spawn_thread(body: impl FnOnce() + Send + 'static) -> loom::thread::JoinHandle<()> {

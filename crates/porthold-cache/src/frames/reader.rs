@@ -16,6 +16,13 @@ const MAX_READ_ATTEMPTS: usize = if cfg!(test) { 2 } else { 128 };
 pub(crate) trait UsageRecorder: Copy {
     /// Records a read of `frame`, which has `header`. By now it may hold another page.
     fn record_read(self, table: &FrameTable, frame: FrameId, header: &FrameHeader);
+
+    /// Returns whether the frames still belong to the process whose table led to them. A new owner
+    /// resets their sequence numbers, so a copy counts only if this holds after it.
+    #[inline(always)]
+    fn is_owner_unchanged(self) -> bool {
+        true
+    }
 }
 
 /// Writes the usage in the frame's header, at most once a tick.
@@ -104,13 +111,15 @@ impl<'a, R: UsageRecorder> FrameReader<'a, R> {
         output: &mut [u8],
     ) -> Option<HeaderCopy> {
         let table = self.table;
-        let sequence = header.sequence.load(Acquire);
+        let sequence = header.sequence.get();
+        fence(Acquire);
         table.images.copy_optimistically(table.get_image_offset(frame) + offset, output);
         let is_current =
             (header.page.get() == page.0) & (header.state.get() == table.get_generation());
         let version = header.load_version();
         fence(Acquire);
-        let is_intact = header.sequence.get() == sequence & !1;
+        let is_intact =
+            (header.sequence.get() == sequence & !1) & self.recorder.is_owner_unchanged();
         #[cfg(test)]
         if !is_intact {
             crate::model_checking::skip_retries();

@@ -8,10 +8,13 @@ use porthold_core::PageId;
 
 use super::control::ControlBlock;
 use super::header::{FrameHeader, FrameId, load_link};
-use super::state::UNLINKED;
+use super::hints::UsageHints;
+use super::state::{UNLINKED, get_generation};
 use super::undo::{RING_BYTES, UndoLog};
+use super::usage::Usage;
 use crate::hash::hash_to_index;
-use crate::memory::{Region, prefetch_line};
+use crate::memory::{MappedValue, Region, prefetch_line};
+use crate::read_options::Slice;
 use crate::sync::AtomicU32;
 
 pub(crate) const BUCKETS_PER_FRAME: usize = 8;
@@ -20,37 +23,53 @@ const MAX_CHAIN_STEPS: usize = 64;
 
 /// The memory that readers share with the writer.
 pub(crate) struct FrameTable {
-    pub(crate) control: ControlBlock,
+    pub(crate) control: MappedValue<ControlBlock>,
     pub(super) page_size: usize,
     pub(crate) headers: Region,
     pub(crate) images: Region,
     pub(crate) buckets: Region,
     pub(super) undo_ring: Region,
+    /// Present if other processes can read the frames.
+    pub(crate) hints: Option<UsageHints>,
+}
+
+/// The memory of a [`FrameTable`].
+pub(crate) struct FrameRegions {
+    pub(crate) control: Region,
+    pub(crate) headers: Region,
+    pub(crate) images: Region,
+    pub(crate) buckets: Region,
+    pub(crate) undo_ring: Region,
+    pub(crate) hints: Option<UsageHints>,
+}
+
+impl FrameRegions {
+    /// Reserves private address space for `max_frame_count` frames.
+    pub(crate) fn reserve(page_size: usize, max_frame_count: usize) -> std::io::Result<Self> {
+        Ok(Self {
+            control: Region::reserve(size_of::<ControlBlock>())?,
+            headers: Region::reserve(max_frame_count * size_of::<FrameHeader>())?,
+            images: Region::reserve(max_frame_count * page_size)?,
+            buckets: Region::reserve(max_frame_count * BUCKETS_PER_FRAME * size_of::<u32>())?,
+            undo_ring: Region::reserve(RING_BYTES)?,
+            hints: None,
+        })
+    }
 }
 
 impl FrameTable {
-    /// Reserves private address space for `max_frame_count` frames.
-    pub(crate) fn reserve(page_size: usize, max_frame_count: usize) -> std::io::Result<Self> {
-        let headers = Region::reserve(max_frame_count * size_of::<FrameHeader>())?;
-        let images = Region::reserve(max_frame_count * page_size)?;
-        Self::from_regions(page_size, max_frame_count, headers, images)
+    /// Creates an empty table. Of `regions`, only the headers and the images may have been used.
+    pub(crate) fn create(page_size: usize, regions: FrameRegions) -> Self {
+        let table = Self::from_regions(page_size, regions);
+        table.control.initialize();
+        table
     }
 
-    /// Creates a table over the `headers` and `images` of `max_frame_count` frames.
-    pub(crate) fn from_regions(
-        page_size: usize,
-        max_frame_count: usize,
-        headers: Region,
-        images: Region,
-    ) -> std::io::Result<Self> {
-        Ok(Self {
-            control: ControlBlock::new(),
-            page_size,
-            headers,
-            images,
-            buckets: Region::reserve(max_frame_count * BUCKETS_PER_FRAME * size_of::<u32>())?,
-            undo_ring: Region::reserve(RING_BYTES)?,
-        })
+    /// Returns the table that is in `regions`.
+    pub(crate) fn from_regions(page_size: usize, regions: FrameRegions) -> Self {
+        let FrameRegions { control, headers, images, buckets, undo_ring, hints } = regions;
+        let control = MappedValue::new(control);
+        Self { control, page_size, headers, images, buckets, undo_ring, hints }
     }
 
     #[inline(always)]
@@ -77,6 +96,17 @@ impl FrameTable {
         &self.headers.as_atomics()[frame.0 as usize]
     }
 
+    /// Returns the frame that `link` leads to. Under an attached reader, another owner may have written
+    /// anything to a header's link.
+    #[inline(always)]
+    fn follow_link(&self, link: &AtomicU32) -> Option<(FrameId, &FrameHeader)> {
+        let frame = load_link(link)?;
+        let header = self.headers.as_atomics().get(frame.0 as usize);
+        #[cfg(test)]
+        assert!(header.is_some(), "a reader has seen the link of an earlier process");
+        Some((frame, header?))
+    }
+
     #[inline(always)]
     pub(super) fn get_bucket(&self, page: PageId) -> &AtomicU32 {
         &self.buckets.as_atomics()[hash_to_index(page, self.control.bucket_count.get() as usize)]
@@ -92,8 +122,8 @@ impl FrameTable {
     pub(super) fn walk_chain(&self, page: PageId) -> impl Iterator<Item = FrameId> {
         let mut link = self.get_bucket(page);
         std::iter::from_fn(move || {
-            let frame = load_link(link)?;
-            link = &self.get_header(frame).next_link;
+            let (frame, header) = self.follow_link(link)?;
+            link = &header.next_link;
             Some(frame)
         })
     }
@@ -107,10 +137,55 @@ impl FrameTable {
     /// Returns the frequency and page of each linked frame below `frame_count`. A frame that changes
     /// meanwhile may be left out, or give its previous page.
     pub(crate) fn list_pages(&self, frame_count: u32) -> impl Iterator<Item = (u8, PageId)> {
-        let headers = (0..frame_count).map(|index| self.get_header(FrameId(index)));
-        headers
-            .filter(|header| header.state.get() != UNLINKED)
-            .map(|header| (header.load_usage().frequency, PageId(header.page.get())))
+        let frames = (0..frame_count).map(FrameId);
+        frames.filter(|&frame| self.get_header(frame).state.get() != UNLINKED).map(|frame| {
+            let header = self.get_header(frame);
+            let mut usage = header.load_usage();
+            if let Some(hints) = self.find_used_hints() {
+                usage = hints.add_hint(frame, usage, self.control.tick.get());
+            }
+            (usage.frequency, PageId(header.page.get()))
+        })
+    }
+
+    /// Returns the hints, if a reader may have written any.
+    pub(crate) fn find_used_hints(&self) -> Option<&UsageHints> {
+        self.hints.as_ref().filter(|hints| hints.has_readers())
+    }
+
+    /// Records an attached reader's read of `frame`, which has `header`.
+    #[inline(always)]
+    pub(crate) fn record_hint(&self, frame: FrameId, header: &FrameHeader) {
+        let tick = self.control.tick.get();
+        if let Some(hints) = self.hints.as_ref().filter(|_| header.tick.get() != tick) {
+            hints.record_read(frame, tick);
+        }
+    }
+
+    /// Returns the usage of `frame`, after moving its hint into its header.
+    pub(crate) fn collect_usage(&self, frame: FrameId) -> Usage {
+        let header = self.get_header(frame);
+        let old_usage = header.load_usage();
+        let Some(hints) = self.find_used_hints() else { return old_usage };
+        let usage = hints.take_hint(frame, old_usage, self.control.tick.get());
+        if usage != old_usage {
+            header.store_usage(usage);
+        }
+        usage
+    }
+
+    /// Starts loading what [`Self::collect_usage`] reads.
+    pub(crate) fn prefetch_usage(&self, frame: FrameId) {
+        prefetch_line(self.get_header(frame));
+        if let Some(hints) = self.find_used_hints() {
+            hints.prefetch_hint(frame);
+        }
+    }
+
+    /// Returns whether `page` probably has a current frame, even one that the hit path does not use yet.
+    pub(crate) fn has_current_frame(&self, page: PageId) -> bool {
+        let state = self.find_frame(page).map(|frame| self.get_header(frame).state.get());
+        state.map(get_generation) == Some(self.get_generation())
     }
 
     /// Returns whether a read of the newest version of `page` would probably hit.
@@ -124,6 +199,20 @@ impl FrameTable {
         pages.clone().for_each(|page| self.prefetch_bucket(page));
         for frame in pages.filter_map(|page| load_link(self.get_bucket(page))) {
             prefetch_line(self.get_header(frame));
+        }
+    }
+
+    /// Runs the three stages of a batched lookup.
+    #[inline(always)]
+    pub(crate) fn prefetch_slices(&self, slices: impl Iterator<Item = Slice> + Clone) {
+        for slice in slices.clone() {
+            self.prefetch_bucket(slice.page);
+        }
+        for slice in slices.clone() {
+            self.prefetch_frame(slice.page, slice.offset, slice.length);
+        }
+        for slice in slices {
+            self.prefetch_collision(slice.page, slice.offset, slice.length);
         }
     }
 
@@ -151,8 +240,8 @@ impl FrameTable {
 
     #[inline(always)]
     fn prefetch_link(&self, link: &AtomicU32, offset: usize, length: usize) {
-        if let Some(frame) = load_link(link) {
-            prefetch_line(self.get_header(frame));
+        if let Some((frame, header)) = self.follow_link(link) {
+            prefetch_line(header);
             let start = self.get_image_offset(frame).wrapping_add(offset);
             self.images.prefetch(start);
             self.images.prefetch(start.wrapping_add(length).wrapping_sub(1));

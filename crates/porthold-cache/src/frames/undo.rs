@@ -19,7 +19,7 @@ use crate::sync::{AtomicU64, CacheAligned, fence};
 
 pub(crate) const MAX_UNDO_BYTES: u64 = 256 << 20;
 /// The second half keeps a read in bounds when it races with a change of the capacity.
-pub(super) const RING_BYTES: usize = 2 * MAX_UNDO_BYTES as usize;
+pub(crate) const RING_BYTES: usize = 2 * MAX_UNDO_BYTES as usize;
 pub(super) const CHECKPOINT_INTERVAL: u8 = 64;
 /// A position that is never live.
 const NO_POSITION: u64 = 0;
@@ -55,7 +55,6 @@ struct Checkpoint {
 }
 
 /// The undo log's part of the control block.
-#[derive(Default)]
 #[repr(C)]
 pub(super) struct UndoControl {
     /// Zero or a power of two.
@@ -65,10 +64,8 @@ pub(super) struct UndoControl {
 }
 
 impl UndoControl {
-    pub(super) fn new() -> Self {
-        let control = Self::default();
-        control.live_position.set(NO_POSITION + 1);
-        control
+    pub(super) fn initialize(&self) {
+        self.live_position.set(NO_POSITION + 1);
     }
 }
 

@@ -5,6 +5,7 @@
 //! | `region` | Raw mapped memory |
 //! | `atomic_copy` | Copies that may race |
 //! | `shared_table` | Memory in a file, which the next process reuses |
+//! | `shared_value` | One mapped value, and files for other processes |
 //! | `prefaulted_array` | Commits memory ahead of use |
 
 mod atomic_copy;
@@ -13,6 +14,7 @@ mod region;
 mod shared_table;
 #[cfg(test)]
 mod shared_table_tests;
+mod shared_value;
 
 pub(crate) use atomic_copy::fence_bypassing_stores;
 pub use prefaulted_array::PrefaultedArray;
@@ -20,3 +22,4 @@ pub(crate) use prefaulted_array::SequentialPrefaulter;
 pub use region::prefetch_line;
 pub(crate) use region::{Atomics, HUGE_PAGE_BYTES, Region};
 pub(crate) use shared_table::{SharedTable, allocate_range};
+pub(crate) use shared_value::{MappedValue, create_sealed_file, reopen_read_only};

@@ -4,6 +4,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use rustix::fs::FallocateFlags;
@@ -37,7 +38,7 @@ pub(crate) struct Region {
     start: usize,
     length: usize,
     /// The file of a shared region, and the offset in it.
-    file: Option<(File, u64)>,
+    file: Option<(Arc<File>, u64)>,
 }
 
 impl Region {
@@ -49,12 +50,31 @@ impl Region {
         Ok(Self { map, start, length, file: None })
     }
 
-    /// Maps `file`, which this process has locked, from `offset`, a multiple of the huge page size.
-    pub(crate) fn map_file(file: &File, offset: u64, length: usize) -> io::Result<Self> {
-        let region = Self { file: Some((file.try_clone()?, offset)), ..Self::reserve(length)? };
+    /// Maps `file` from `offset`, a multiple of the huge page size. Other processes may write only
+    /// a region that is used as atomics.
+    pub(crate) fn map_file(file: &Arc<File>, offset: u64, length: usize) -> io::Result<Self> {
+        let region = Self { file: Some((file.clone(), offset)), ..Self::reserve(length)? };
         // SAFETY: nothing borrows the reservation yet.
         unsafe { region.map_file_range(0..length) }?;
         Ok(region)
+    }
+
+    /// Maps another process's `file` from `offset`, a multiple of the base page size. The region allows
+    /// only relaxed loads and [`Self::copy_optimistically`].
+    pub(crate) fn map_read_only(file: &File, offset: u64, length: usize) -> io::Result<Self> {
+        let region = Self::reserve(length)?;
+        let address = region.get_pointer(0, length).cast();
+        let flags = MapFlags::SHARED | MapFlags::FIXED;
+        // SAFETY: it replaces part of the reservation, which nothing borrows yet.
+        unsafe { rustix::mm::mmap(address, length, ProtFlags::READ, flags, file, offset) }?;
+        // A core dump of a reader must neither hold the whole cache nor allocate its holes.
+        region.map.advise(Advice::DontDump)?;
+        Ok(region)
+    }
+
+    /// Returns whether the region maps a file for writing.
+    pub(crate) fn is_shared(&self) -> bool {
+        self.file.is_some()
     }
 
     /// Maps the region's file, if any, over the base pages that overlap `range`.

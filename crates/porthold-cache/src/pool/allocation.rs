@@ -8,16 +8,17 @@ use porthold_core::{Error, LogPosition, PageId, Result};
 use smallvec::SmallVec;
 
 use super::prefault::Prefaulter;
-use super::shared_file::{MAX_FRAME_COUNT, Marker, SharedFile, count_max_frames};
+use super::reader_files::ReaderFiles;
+use super::shared_file::{FrameLayout, MAX_FRAME_COUNT, Marker, SharedFile, count_max_frames};
 use super::stale_generation::StaleGeneration;
 use crate::config::CacheConfig;
 use crate::eviction::{EvictionPolicy, FrameUsage};
 use crate::frames::state::{UNLINKED, get_next_generation};
 use crate::frames::{
-    BUCKETS_PER_FRAME, FrameHeader, FrameId, FrameTable, FrameWriter, MAX_UNDO_BYTES,
+    BUCKETS_PER_FRAME, FrameHeader, FrameId, FrameRegions, FrameTable, FrameWriter, MAX_UNDO_BYTES,
     ReservedFrame, Usage,
 };
-use crate::memory::{SharedTable, prefetch_line};
+use crate::memory::SharedTable;
 
 /// The undo log takes at most this fraction of the capacity.
 const UNDO_DIVISOR: u64 = 16;
@@ -53,6 +54,7 @@ pub(crate) struct FramePool {
     prefaulter: Prefaulter,
     pub(super) corrupt_count: u64,
     file: Option<SharedFile>,
+    pub(crate) reader_files: Option<Arc<ReaderFiles>>,
     /// The frames below this have space in `file`.
     backed_count: u32,
     /// What an earlier process left in `file`, until its history is checked or the file changes.
@@ -68,12 +70,33 @@ impl FrameUsage for FrameTable {
     }
 
     fn get_usage(&self, frame: FrameId) -> Usage {
-        self.get_header(frame).load_usage()
+        self.collect_usage(frame)
     }
 }
 
+fn map_table(
+    is_attachable: bool,
+    layout: FrameLayout,
+    file: Option<&SharedFile>,
+) -> std::io::Result<(FrameTable, Option<Arc<ReaderFiles>>)> {
+    if is_attachable {
+        let (files, table) = ReaderFiles::create(layout, file)?;
+        return Ok((table, Some(Arc::new(files))));
+    }
+    let mut regions = FrameRegions::reserve(layout.page_size, layout.max_frame_count)?;
+    if let Some(file) = file {
+        file.map_frames(&mut regions)?;
+    }
+    Ok((FrameTable::create(layout.page_size, regions), None))
+}
+
 impl FramePool {
+    #[cfg(test)]
     pub(crate) fn new(config: &CacheConfig) -> Result<Self> {
+        Self::create(config, false)
+    }
+
+    pub(crate) fn create(config: &CacheConfig, is_attachable: bool) -> Result<Self> {
         let &CacheConfig { page_size, capacity_bytes, .. } = config;
         let max_frame_count = count_max_frames(page_size);
         let mut file = None;
@@ -90,13 +113,11 @@ impl FramePool {
                 }
             }
         }
-        let table = match &file {
-            Some(file) => file.map_frames(),
-            None => FrameTable::reserve(page_size, max_frame_count),
-        };
-        let table = table.map_err(|error| {
-            Error::Invalid(format!("cannot map {max_frame_count} frames: {error}"))
-        })?;
+        let layout = FrameLayout { page_size, max_frame_count };
+        let (table, reader_files) =
+            map_table(is_attachable, layout, file.as_ref()).map_err(|error| {
+                Error::Invalid(format!("cannot map {max_frame_count} frames: {error}"))
+            })?;
         let writer = FrameWriter::new(table, file.as_ref().map(|file| file.seed));
         let inherited_count = saved_marker.map_or(0, |marker| marker.frame_count);
         let mut pool = Self {
@@ -115,6 +136,7 @@ impl FramePool {
             prefaulter: Prefaulter::new(inherited_count as usize * page_size, config.preallocate),
             corrupt_count: 0,
             file,
+            reader_files,
             backed_count: 0,
             saved_marker,
             position: None,
@@ -404,7 +426,7 @@ impl FramePool {
         let victim_count = self.count_victims() as usize;
         // Some have been read again, and are only refiled.
         let candidates = self.policy.predict_victims().take(2 * victim_count);
-        candidates.for_each(|frame| prefetch_line(table.get_header(frame)));
+        candidates.for_each(|frame| table.prefetch_usage(frame));
         let victims: SmallVec<[_; MAX_VICTIM_COUNT as usize]> =
             (0..victim_count).map_while(|_| self.policy.evict(table)).collect();
         table.prefetch_headers(victims.iter().map(|&frame| table.get_page(frame)));

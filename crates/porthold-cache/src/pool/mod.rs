@@ -12,9 +12,13 @@ mod allocation;
 #[cfg(test)]
 mod allocation_tests;
 mod prefault;
+mod reader_files;
 mod revalidation;
 mod shared_file;
 mod stale_generation;
 mod versions;
 
 pub(crate) use allocation::FramePool;
+pub(crate) use reader_files::{ReaderFiles, map_reader_files};
+#[cfg(test)]
+pub(crate) use shared_file::replace_owner;

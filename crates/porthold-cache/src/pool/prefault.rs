@@ -134,7 +134,23 @@ fn commit_memory(table: &Weak<FrameTable>, progress: &Weak<Progress>) {
         if index % header_ratio == 0 {
             table.headers.populate(index / header_ratio * HUGE_PAGE_BYTES, is_new);
         }
+        if table.buckets.is_shared() {
+            commit_reader_tables(&table, index);
+        }
         table.images.populate(index * HUGE_PAGE_BYTES, is_new);
         progress.finished.fetch_add(1, Relaxed);
+    }
+}
+
+/// Puts the shared buckets and hints on huge pages, a part for each huge page `index` of images. On base
+/// pages, each attached reader would take a fault for every 1,024 of them.
+fn commit_reader_tables(table: &FrameTable, index: usize) {
+    let offset = index * HUGE_PAGE_BYTES;
+    if offset < table.control.bucket_count.get() as usize * size_of::<u32>() {
+        table.buckets.populate(offset, true);
+    }
+    let hint_ratio = table.page_size() / size_of::<u32>();
+    if let Some(hints) = table.hints.as_ref().filter(|_| index.is_multiple_of(hint_ratio)) {
+        hints.frames.populate(offset / hint_ratio, true);
     }
 }

@@ -3,32 +3,38 @@
 //! | Offset | Contents |
 //! |---|---|
 //! | 0 | `FileFormat` header, then a hash of the layout and the boot id |
+//! | 1 MiB | The id of the process that owns the frames |
 //! | 2 MiB | Two copies of the [`Marker`], each with a checksum |
 //! | 4 MiB | Frame headers, then images, each sized for the machine's memory and sparse |
 //! | After the images | [`SharedTable`]s, if the file system has room for them |
 //!
 //! Nothing is synced. Within one boot the file holds every store that the dead process made.
+//!
+//! Attached readers of an earlier process may still map the file. So a process stores its id before it
+//! changes anything else, and frees space by punching holes, since truncation would raise `SIGBUS` in them.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
 
 use porthold_core::{EpochId, FileFormat, LogPosition, Lsn};
-use rustix::fs::OFlags;
+use rustix::fs::{FallocateFlags, OFlags};
+use rustix::rand::{GetRandomFlags, getrandom};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::config::{CacheConfig, INITIAL_MEMORY_BYTES, SharedMemoryConfig};
 use crate::frames::state::MAX_SAVED_GENERATION;
-use crate::frames::{FrameHeader, FrameTable};
-use crate::memory::{HUGE_PAGE_BYTES, Region, SharedTable, allocate_range};
-use crate::sync::AtomicU64;
+use crate::frames::{FrameHeader, FrameRegions};
+use crate::memory::{HUGE_PAGE_BYTES, Region, SharedTable, allocate_range, reopen_read_only};
+use crate::sync::{AtomicU64, fence};
 
 /// A file of another version is emptied. Version 1 had no proof of its history, and versions 2
 /// to 4 other checksums.
 const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 5 };
+pub(super) const OWNER_OFFSET: u64 = 1 << 20;
 const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
 const MARKER_BYTES: usize = 64 << 10;
 const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;
@@ -47,6 +53,35 @@ pub(super) struct Marker {
     pub(super) position: LogPosition,
 }
 
+/// The dimensions of the arrays of frames.
+#[derive(Clone, Copy)]
+pub(super) struct FrameLayout {
+    pub(super) page_size: usize,
+    pub(super) max_frame_count: usize,
+}
+
+/// An array of the file that has one item for each frame.
+pub(super) struct FrameArray {
+    pub(super) offset: u64,
+    pub(super) length: usize,
+    item_bytes: usize,
+}
+
+impl FrameLayout {
+    /// Returns the headers and the images.
+    pub(super) fn locate_arrays(self) -> [FrameArray; 2] {
+        let locate_array = |offset, item_bytes| FrameArray {
+            offset,
+            length: self.max_frame_count * item_bytes,
+            item_bytes,
+        };
+        let headers = locate_array(HEADERS_OFFSET, size_of::<FrameHeader>());
+        let images_offset =
+            HEADERS_OFFSET + headers.length.next_multiple_of(HUGE_PAGE_BYTES) as u64;
+        [headers, locate_array(images_offset, self.page_size)]
+    }
+}
+
 /// An open file, locked for this process.
 pub(super) struct SharedFile {
     file: Arc<File>,
@@ -54,8 +89,8 @@ pub(super) struct SharedFile {
     /// mappings, which the kernel may tear down after a killed process has been reaped.
     _lock: File,
     markers: Region,
-    page_size: usize,
-    max_frame_count: usize,
+    layout: FrameLayout,
+    owner_id: u64,
     /// Seeds every checksum, so that data from another database, layout or boot fails it.
     pub(super) seed: u64,
 }
@@ -69,6 +104,42 @@ pub(super) fn count_max_frames(page_size: usize) -> usize {
 fn count_available_bytes(file: &File) -> io::Result<u64> {
     let space = rustix::fs::fstatvfs(file)?;
     Ok(space.f_bavail * space.f_frsize + file.metadata()?.blocks() * 512)
+}
+
+/// Makes the readers of any earlier owner reject every copy that overlaps a later write.
+pub(crate) fn replace_owner(owner: &AtomicU64, owner_id: u64) {
+    owner.set(owner_id);
+    fence(Release);
+}
+
+/// Stores a new random id in `file`, and returns it. It is never 0, which a hole reads as.
+fn take_ownership(file: &Arc<File>) -> io::Result<u64> {
+    let mut random_bytes = [0; size_of::<u64>()];
+    getrandom(&mut random_bytes, GetRandomFlags::empty())?;
+    let owner_id = u64::from_ne_bytes(random_bytes) | 1;
+    if let Err(error) = allocate_range(file, OWNER_OFFSET, size_of::<u64>()) {
+        // A file with no space for an id has never had a reader.
+        file.set_len(0)?;
+        return Err(error);
+    }
+    let owner = Region::map_file(file, OWNER_OFFSET, size_of::<u64>())?;
+    replace_owner(&owner.as_atomics()[0], owner_id);
+    Ok(owner_id)
+}
+
+/// Frees the bytes of `file` in `range`, which then read as zeros.
+fn punch_hole(file: &File, range: Range<u64>) -> io::Result<()> {
+    if range.is_empty() {
+        return Ok(());
+    }
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    Ok(rustix::fs::fallocate(file, flags, range.start, range.end - range.start)?)
+}
+
+/// Makes `file` at least `length` bytes long, and frees all bytes from there.
+fn set_used_length(file: &File, length: u64) -> io::Result<()> {
+    let old_length = file.metadata()?.len();
+    if old_length < length { file.set_len(length) } else { punch_hole(file, length..old_length) }
 }
 
 impl SharedFile {
@@ -92,10 +163,16 @@ impl SharedFile {
         if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o077 != 0 {
             return Err(io::Error::other("the file is not private to this user"));
         }
-        let lock = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        let lock = reopen_read_only(&file)?;
         lock.try_lock()?;
+        let file = Arc::new(file);
+        let empty_file = || {
+            punch_hole(&file, MARKER_OFFSET..metadata.len())?;
+            punch_hole(&file, 0..OWNER_OFFSET.min(metadata.len()))
+        };
+        let owner_id = take_ownership(&file)?;
         if count_available_bytes(&file)? < capacity_bytes {
-            file.set_len(0)?;
+            empty_file()?;
             return Err(io::ErrorKind::StorageFull.into());
         }
 
@@ -106,8 +183,8 @@ impl SharedFile {
         let expected_header =
             [&FORMAT.encode_header(config.database)[..], &seed.to_le_bytes()].concat();
         let markers = Region::map_file(&file, MARKER_OFFSET, MARKER_BYTES)?;
-        let shared =
-            Self { file: Arc::new(file), _lock: lock, markers, page_size, max_frame_count, seed };
+        let layout = FrameLayout { page_size, max_frame_count };
+        let shared = Self { file: file.clone(), _lock: lock, markers, layout, owner_id, seed };
         let length = shared.get_images_end();
 
         let mut header = vec![0; expected_header.len()];
@@ -118,31 +195,34 @@ impl SharedFile {
         let marker = if is_intact { shared.read_marker() } else { None };
         let marker = marker.filter(|marker| marker.generation <= MAX_SAVED_GENERATION);
         if marker.is_none() {
-            shared.file.set_len(0)?;
-            shared.file.set_len(length)?;
+            empty_file()?;
+            set_used_length(&file, length)?;
             shared.file.write_all_at(&expected_header, 0)?;
             allocate_range(&shared.file, MARKER_OFFSET, MARKER_BYTES)?;
         }
         Ok((shared, marker))
     }
 
-    fn get_images_offset(&self) -> u64 {
-        let header_bytes = self.max_frame_count * size_of::<FrameHeader>();
-        HEADERS_OFFSET + header_bytes.next_multiple_of(HUGE_PAGE_BYTES) as u64
+    pub(super) fn owner_id(&self) -> u64 {
+        self.owner_id
+    }
+
+    /// Returns a description for readers. It shares no lock with this process.
+    pub(super) fn reopen_read_only(&self) -> io::Result<File> {
+        reopen_read_only(&self.file)
     }
 
     fn get_images_end(&self) -> u64 {
-        self.get_images_offset() + (self.max_frame_count * self.page_size) as u64
+        let [_, images] = self.layout.locate_arrays();
+        images.offset + images.length as u64
     }
 
-    /// Maps the frame headers and the images.
-    pub(super) fn map_frames(&self) -> io::Result<FrameTable> {
-        let count = self.max_frame_count;
-        let headers =
-            Region::map_file(&self.file, HEADERS_OFFSET, count * size_of::<FrameHeader>())?;
-        let images =
-            Region::map_file(&self.file, self.get_images_offset(), count * self.page_size)?;
-        FrameTable::from_regions(self.page_size, count, headers, images)
+    /// Replaces the headers and the images of `regions` with those of the file.
+    pub(super) fn map_frames(&self, regions: &mut FrameRegions) -> io::Result<()> {
+        let [headers, images] = self.layout.locate_arrays();
+        regions.headers = Region::map_file(&self.file, headers.offset, headers.length)?;
+        regions.images = Region::map_file(&self.file, images.offset, images.length)?;
+        Ok(())
     }
 
     /// Maps a table for each of `lengths`. Call it at most once. It fails, and frees an earlier
@@ -154,7 +234,7 @@ impl SharedFile {
     ) -> io::Result<Vec<SharedTable>> {
         let mut end_offset = self.get_images_end();
         if count_available_bytes(&self.file)? < frame_bytes + lengths.iter().sum::<usize>() as u64 {
-            self.file.set_len(end_offset)?;
+            set_used_length(&self.file, end_offset)?;
             return Err(io::ErrorKind::StorageFull.into());
         }
         let map_table = |&length: &usize| {
@@ -163,23 +243,17 @@ impl SharedFile {
             SharedTable::map(self.file.clone(), offset, length)
         };
         let tables = lengths.iter().map(map_table).collect();
-        self.file.set_len(end_offset).and(tables)
+        set_used_length(&self.file, end_offset).and(tables)
     }
 
     /// Reserves space for `frames`, which is not empty. Touching a frame without it raises SIGBUS
     /// if the file system is full.
     pub(super) fn allocate_frames(&self, frames: Range<u32>) -> io::Result<()> {
-        let arrays = [
-            (HEADERS_OFFSET, size_of::<FrameHeader>()),
-            (self.get_images_offset(), self.page_size),
-        ];
-        arrays.into_iter().try_for_each(|(offset, item_bytes)| {
-            allocate_range(
-                &self.file,
-                offset + u64::from(frames.start) * item_bytes as u64,
-                frames.len() * item_bytes,
-            )
-        })
+        for FrameArray { offset, item_bytes, .. } in self.layout.locate_arrays() {
+            let start = offset + u64::from(frames.start) * item_bytes as u64;
+            allocate_range(&self.file, start, frames.len() * item_bytes)?;
+        }
+        Ok(())
     }
 
     fn get_marker_copies(&self) -> &[[AtomicU64; 4]] {
@@ -214,7 +288,7 @@ impl SharedFile {
         };
         for copy in self.get_marker_copies() {
             for (target, word) in copy.iter().zip(words) {
-                target.store(word, std::sync::atomic::Ordering::Release);
+                target.store(word, Release);
             }
         }
     }
@@ -268,10 +342,14 @@ mod tests {
             let (file, marker) = open_file();
             assert!(marker.is_some());
             assert_eq!(file.map_tables(&[100], frame_bytes).is_ok(), expected_bytes > 0);
-            assert_eq!(
-                config.path.metadata().unwrap().len(),
-                file.get_images_end() + expected_bytes
-            );
+            let table_offset = file.get_images_end().next_multiple_of(HUGE_PAGE_BYTES as u64);
+            assert_eq!(config.path.metadata().unwrap().len(), table_offset + 100);
+            let mut table = [0; 100];
+            if expected_bytes > 0 {
+                file.file.write_all_at(&[1; 100], table_offset).unwrap();
+            }
+            file.file.read_exact_at(&mut table, table_offset).unwrap();
+            assert_eq!(table.iter().filter(|byte| **byte == 1).count(), expected_bytes);
         }
     }
 

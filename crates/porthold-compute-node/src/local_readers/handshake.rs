@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use porthold_compute::{Compute, Position};
@@ -62,7 +62,8 @@ async fn exchange_messages(
         return Err(io::Error::other(error));
     };
     match admit_reader(&request, permit, log, &port.compute).await {
-        Ok(descriptors) => {
+        Ok(()) => {
+            let descriptors = port.compute.cache().share_descriptors();
             send_reply(stream, &transcript.create_reply(Some(token), Ok(())), &descriptors)?;
             Ok(access)
         }
@@ -73,13 +74,13 @@ async fn exchange_messages(
     }
 }
 
-/// Returns the descriptors of the cache, for a reader that has authenticated.
+/// Checks that this node can serve a reader that has authenticated.
 async fn admit_reader(
     request: &AttachRequest,
     permit: &ConnectionPermit,
     log: &dyn LogService,
     compute: &Compute,
-) -> Result<Vec<OwnedFd>> {
+) -> Result<()> {
     let position = request.parse_position()?;
     let deadline = Deadline::now() + ADMISSION_TIMEOUT;
     let check_node = async {
@@ -97,8 +98,7 @@ async fn admit_reader(
             position.lsn, position.epoch_id.0
         )));
     }
-    permit.establish(PeerKind::Client).map_err(|full| Error::Unavailable(full.to_string()))?;
-    Ok(Vec::new())
+    permit.establish(PeerKind::Client).map_err(|full| Error::Unavailable(full.to_string()))
 }
 
 /// Returns whether `position` provably belongs to the history of `log` (invariant 12).
@@ -122,12 +122,15 @@ async fn is_in_history(
 }
 
 /// Never blocks: the socket's buffer holds at most the challenge.
-fn send_reply(stream: &UnixStream, reply: &AttachReply, descriptors: &[OwnedFd]) -> io::Result<()> {
-    let descriptors: Vec<BorrowedFd<'_>> = descriptors.iter().map(AsFd::as_fd).collect();
+fn send_reply(
+    stream: &UnixStream,
+    reply: &AttachReply,
+    descriptors: &[BorrowedFd<'_>],
+) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_DESCRIPTOR_COUNT))];
     let mut control = SendAncillaryBuffer::new(&mut space);
     if !descriptors.is_empty() {
-        let has_room = control.push(SendAncillaryMessage::ScmRights(&descriptors));
+        let has_room = control.push(SendAncillaryMessage::ScmRights(descriptors));
         assert!(has_room, "descriptor_count={} exceeds the protocol's", descriptors.len());
     }
     sendmsg(stream, &[IoSlice::new(&reply.0)], &mut control, SendFlags::NOSIGNAL)?;

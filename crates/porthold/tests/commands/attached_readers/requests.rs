@@ -1,55 +1,14 @@
-//! Processes that attach to a compute node's cache.
+//! What a reader asks of its node.
 
 use std::collections::HashMap;
-use std::os::fd::BorrowedFd;
 use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use porthold_config::ClusterConfig;
-use porthold_local::{
-    AttachOptions, Commit, Error, Lsn, PAGE_SIZE, PageId, Position, Reader, Result, Session, Slice,
-    Snapshot, Value,
-};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use porthold_local::{PAGE_SIZE, Slice, Value};
 
-use crate::fixture::{Process, SMALL_CACHE, Workspace, wait_until};
-use crate::restored_history::{DATA, fetch_status};
-
-const TIMEOUT: Duration = Duration::from_secs(90);
-const NEWEST: Position = Position::Min(Lsn(0));
-
-fn try_attach(workspace: &Workspace, name: &str, token: Option<String>) -> Result<Reader> {
-    let options = AttachOptions { token, timeout: TIMEOUT, attach_timeout: TIMEOUT };
-    Reader::attach(workspace.locate(DATA), name, options)
-}
-
-fn attach(workspace: &Workspace, name: &str) -> Reader {
-    try_attach(workspace, name, None).unwrap()
-}
-
-fn read_number_at(reader: &mut Reader, snapshot: Snapshot, page: u64) -> Result<i64> {
-    let mut bytes = [0; 8];
-    reader.read(snapshot, PageId(page), 0, &mut bytes)?;
-    Ok(i64::from_le_bytes(bytes))
-}
-
-fn read_number(reader: &mut Reader, session: &Session, page: u64) -> Result<i64> {
-    let snapshot = reader.snapshot(session, NEWEST)?;
-    read_number_at(reader, snapshot, page)
-}
-
-fn add_number(reader: &mut Reader, session: &Session, page: u64, delta: i64) -> Result<Lsn> {
-    reader.commit(session, &mut Commit::new().add_i64(PageId(page), 0, delta))
-}
-
-fn is_readable(descriptor: BorrowedFd<'_>, timeout: Duration) -> bool {
-    let timeout = Timespec::try_from(timeout).unwrap();
-    poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&timeout)).unwrap() == 1
-}
-
-fn get_metric(workspace: &Workspace, name: &str, metric: &str) -> u64 {
-    fetch_status(workspace, name)["metrics"][metric].as_f64().unwrap() as u64
-}
+use super::*;
+use crate::fixture::{Process, SMALL_CACHE};
 
 #[test]
 fn reads_commits_and_pins_at_each_position() {

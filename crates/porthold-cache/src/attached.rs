@@ -1,0 +1,184 @@
+//! Reading a cache from another process (invariant 18).
+//!
+//! An attached reader copies frames as the owner's threads do, from mappings that it cannot write. It
+//! takes no lock and holds no pin, so the owner never waits for it and keeps no state for it. The frames
+//! of a dead owner stay exact until the next one changes the owner's id, which each copy checks.
+
+use std::io;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Release;
+use std::time::Duration;
+
+use porthold_core::{LogPosition, Lsn, PageId};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::cache::Cache;
+use crate::frames::{FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder};
+use crate::memory::MappedValue;
+use crate::pool::map_reader_files;
+use crate::read_options::Slice;
+use crate::sync::AtomicU64;
+
+/// Returns the nanoseconds of a clock that all processes share, and that runs during a suspend.
+#[inline]
+fn read_boot_clock() -> u64 {
+    let time = clock_gettime(ClockId::Boottime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+impl Cache {
+    /// Returns the descriptors for [`AttachedCache::map`], or none unless the cache
+    /// [allows readers](crate::CacheBuilder::allow_readers). Their holder can read every cached page.
+    pub fn share_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        let context = &self.0.context;
+        if let Some(hints) = &context.frames.hints {
+            hints.expect_readers();
+        }
+        context.reader_files.as_ref().map(|files| files.list_descriptors()).unwrap_or_default()
+    }
+
+    /// Tells attached readers for how long the visible LSN counts as recent. `get_remaining_time` is
+    /// called after the clock is read, so a pause can only shorten that time.
+    pub fn publish_freshness(&self, get_remaining_time: impl FnOnce() -> Duration) {
+        let now_ns = read_boot_clock();
+        let remaining_ns = u64::try_from(get_remaining_time().as_nanos()).unwrap_or(u64::MAX);
+        let control = &self.0.context.frames.control;
+        control.fresh_until_ns.store(now_ns.saturating_add(remaining_ns), Release);
+    }
+
+    /// Tells attached readers that no LSN will be recent again. Once the cache has
+    /// [diverged](Self::get_divergence_latch), it ends all of their reads too.
+    pub fn stop_readers(&self) {
+        let context = &self.0.context;
+        context.frames.control.is_stopped.set(1);
+        if context.divergence.get_error().is_some() {
+            context.frames.control.has_diverged.set(1);
+        }
+    }
+}
+
+/// Another process's cache. No method makes a system call, waits or panics, whatever that process does
+/// meanwhile. A forked child may use its parent's.
+pub struct AttachedCache {
+    table: Arc<FrameTable>,
+    /// In the shared file: the id of the process that may write the frames.
+    pub(crate) owner_id: MappedValue<AtomicU64>,
+    /// That of the process whose index `table` has.
+    expected_owner_id: u64,
+}
+
+impl UsageRecorder for &AttachedCache {
+    #[inline(always)]
+    fn record_read(self, table: &FrameTable, frame: FrameId, header: &FrameHeader) {
+        table.record_hint(frame, header);
+    }
+
+    #[inline(always)]
+    fn is_owner_unchanged(self) -> bool {
+        !self.is_replaced()
+    }
+}
+
+impl AttachedCache {
+    /// Maps the result of [`Cache::share_descriptors`].
+    ///
+    /// # Errors
+    ///
+    /// If the cache is of a build with another layout, or the address space is exhausted.
+    pub fn map(descriptors: Vec<OwnedFd>) -> io::Result<Self> {
+        let (table, owner_id) = map_reader_files(descriptors)?;
+        Ok(Self::new(Arc::new(table), owner_id))
+    }
+
+    pub(crate) fn new(table: Arc<FrameTable>, owner_id: MappedValue<AtomicU64>) -> Self {
+        Self { expected_owner_id: table.control.header.owner_id.get(), table, owner_id }
+    }
+
+    /// Returns whether both have the frames of one process.
+    pub fn is_same_cache(&self, other: &Self) -> bool {
+        self.expected_owner_id != 0 && self.expected_owner_id == other.expected_owner_id
+    }
+
+    /// Returns whether another process has taken over the frames. Every read then misses.
+    #[inline(always)]
+    pub fn is_replaced(&self) -> bool {
+        self.owner_id.get() != self.expected_owner_id
+    }
+
+    /// Returns the visible LSN and its epoch. Returns `None` while the epoch changes, or if the owner
+    /// has no [lineage](crate::CacheWriter::set_lineage). A dead owner's position stays readable.
+    #[inline]
+    pub fn get_position(&self) -> Option<LogPosition> {
+        self.table.control.load_position()
+    }
+
+    /// Returns whether a later [`Self::get_position`] is recent, by [`Cache::publish_freshness`].
+    #[inline]
+    pub fn is_fresh(&self) -> bool {
+        let control = &self.table.control;
+        // The first fence in `get_position` orders this load before that of the LSN.
+        let fresh_until_ns = control.fresh_until_ns.get();
+        control.is_stopped.get() == 0 && !self.is_replaced() && read_boot_clock() < fresh_until_ns
+    }
+
+    /// Returns whether no restore up to the last position that was read has dropped `token`.
+    #[inline]
+    pub fn is_token_valid(&self, token: Lsn) -> bool {
+        token == Lsn(0) || token.0 > self.table.control.gaps_end_lsn.get()
+    }
+
+    /// Returns whether the published `lsn` is known to be readable. Otherwise only the owner can tell.
+    #[inline(always)]
+    pub fn is_readable(&self, lsn: Lsn) -> bool {
+        let control = &self.table.control;
+        (lsn.0 >= control.horizon.get())
+            & (lsn.0 > control.gaps_end_lsn.get())
+            & (control.has_diverged.get() == 0)
+    }
+
+    /// Fills `output` with the bytes of `page` from `offset`, and returns its `page_lsn`. Returns `None`,
+    /// with `output` unspecified, if only the owner can answer.
+    ///
+    /// `lsn` must be at or below an earlier result of [`Self::get_position`].
+    #[inline(always)]
+    pub fn try_read(
+        &self,
+        lsn: Lsn,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
+        let table = &*self.table;
+        let is_inside_page = offset.saturating_add(output.len()) <= table.page_size();
+        // The index of a dead owner may lead to frames that its successor has freed.
+        if !is_inside_page || !self.is_readable(lsn) || self.is_replaced() {
+            return None;
+        }
+        let record_lsn = FrameReader::new(table, self).read(page, lsn, offset, output)?;
+        // The owner samples the misses itself.
+        if let Some(hints) = &table.hints {
+            hints.sample.record_read(page, table.control.sample_mask.get());
+        }
+        Some(table.control.resolve_page_lsn(record_lsn, lsn))
+    }
+
+    /// Starts loading what reads of up to about 16 `slices` need, so that their memory accesses overlap.
+    #[inline(always)]
+    pub fn prefetch_slices(&self, slices: impl Iterator<Item = Slice> + Clone) {
+        if !self.is_replaced() {
+            self.table.prefetch_slices(slices);
+        }
+    }
+
+    /// Returns whether the newest version of `page` is probably cached. It does not count as a read.
+    pub fn contains_page(&self, page: PageId) -> bool {
+        !self.is_replaced() && self.table.has_current_frame(page)
+    }
+}
+
+impl std::fmt::Debug for AttachedCache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("AttachedCache").field("position", &self.get_position()).finish()
+    }
+}

@@ -1,0 +1,130 @@
+//! The files through which other processes read the cache.
+//!
+//! | File | Readers may | Contents | Lasts |
+//! |---|---|---|---|
+//! | Index | Read | The control block, the hash buckets and the undo ring | One process, after which it never changes |
+//! | Hints | Write | The sample of reads, and one usage hint for each frame | One process |
+//! | The [shared file](super::shared_file) | Read | The owner's id, the frame headers and the images | Across restarts |
+//!
+//! A cache in private memory shares only its control block, so all of its readers' reads miss. Its
+//! frames could be in an anonymous file too, but an idle reader would then keep the whole cache of a
+//! killed process allocated. See `journal/design/attached-memory.md`.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use super::shared_file::{FrameLayout, OWNER_OFFSET, SharedFile};
+use crate::frames::{
+    BUCKETS_PER_FRAME, ControlBlock, FrameRegions, FrameTable, RING_BYTES, UsageHints,
+};
+use crate::memory::{HUGE_PAGE_BYTES, MappedValue, Region, create_sealed_file, reopen_read_only};
+use crate::sampling::SampleSlots;
+use crate::sync::AtomicU64;
+
+/// Raise it with each change to what a reader maps.
+const LAYOUT_VERSION: u64 = 1;
+/// In the index and the hints, what follows the first item starts here.
+const ARRAYS_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
+
+/// The descriptors that a reader gets: the index, the hints, and the shared file if there is one.
+pub(crate) struct ReaderFiles(Vec<Arc<File>>);
+
+/// The length of each array in the index and the hints.
+struct ArrayLengths {
+    bucket_bytes: usize,
+    hint_bytes: usize,
+}
+
+impl ArrayLengths {
+    fn new(max_frame_count: usize) -> Self {
+        let hint_bytes = max_frame_count * size_of::<u32>();
+        Self { bucket_bytes: hint_bytes * BUCKETS_PER_FRAME, hint_bytes }
+    }
+
+    fn get_undo_offset(&self) -> u64 {
+        ARRAYS_OFFSET + self.bucket_bytes.next_multiple_of(HUGE_PAGE_BYTES) as u64
+    }
+
+    fn map_hints(&self, file: &Arc<File>) -> io::Result<UsageHints> {
+        let frames = Region::map_file(file, ARRAYS_OFFSET, self.hint_bytes)?;
+        Ok(UsageHints::new(frames, Region::map_file(file, 0, size_of::<SampleSlots>())?))
+    }
+}
+
+impl ReaderFiles {
+    /// Creates the files, and the table over them and `shared_file`.
+    pub(super) fn create(
+        layout: FrameLayout,
+        shared_file: Option<&SharedFile>,
+    ) -> io::Result<(Self, FrameTable)> {
+        let lengths = ArrayLengths::new(layout.max_frame_count);
+        let index_bytes = lengths.get_undo_offset() + RING_BYTES as u64;
+        let index = Arc::new(create_sealed_file("porthold-index", index_bytes)?);
+        let hint_bytes = ARRAYS_OFFSET + lengths.hint_bytes as u64;
+        let hints = Arc::new(create_sealed_file("porthold-hints", hint_bytes)?);
+        let mut files = vec![Arc::new(reopen_read_only(&index)?), hints.clone()];
+        let mut regions = FrameRegions::reserve(layout.page_size, layout.max_frame_count)?;
+        regions.control = Region::map_file(&index, 0, size_of::<ControlBlock>())?;
+        if let Some(shared_file) = shared_file {
+            shared_file.map_frames(&mut regions)?;
+            regions.buckets = Region::map_file(&index, ARRAYS_OFFSET, lengths.bucket_bytes)?;
+            regions.undo_ring = Region::map_file(&index, lengths.get_undo_offset(), RING_BYTES)?;
+            regions.hints = Some(lengths.map_hints(&hints)?);
+            files.push(Arc::new(shared_file.reopen_read_only()?));
+        }
+        let table = FrameTable::create(layout.page_size, regions);
+        let header = &table.control.header;
+        header.layout_version.set(LAYOUT_VERSION);
+        header.page_size.set(layout.page_size as u64);
+        header.max_frame_count.set(layout.max_frame_count as u64);
+        header.owner_id.set(shared_file.map_or(0, SharedFile::owner_id));
+        Ok((Self(files), table))
+    }
+
+    pub(crate) fn list_descriptors(&self) -> Vec<BorrowedFd<'_>> {
+        self.0.iter().map(AsFd::as_fd).collect()
+    }
+}
+
+/// Maps the `descriptors` of another process's [`ReaderFiles`]. Returns its table,
+/// and the word that holds the id of the frames' present owner.
+pub(crate) fn map_reader_files(
+    descriptors: Vec<OwnedFd>,
+) -> io::Result<(FrameTable, MappedValue<AtomicU64>)> {
+    let files = Vec::from_iter(descriptors.into_iter().map(|it| Arc::new(File::from(it))));
+    let [index, hints, shared_file @ ..] = &files[..] else {
+        return Err(io::Error::other(format!("descriptor_count={} is below 2", files.len())));
+    };
+    let map_control = || Region::map_read_only(index, 0, size_of::<ControlBlock>());
+    let control = MappedValue::<ControlBlock>::new(map_control()?);
+    let version = control.header.layout_version.get();
+    if version != LAYOUT_VERSION {
+        let text = format!("layout_version={version} is not this build's {LAYOUT_VERSION}");
+        return Err(io::Error::other(text));
+    }
+    let page_size = control.header.page_size.get() as usize;
+    let max_frame_count = control.header.max_frame_count.get() as usize;
+    let layout = FrameLayout { page_size, max_frame_count };
+    let lengths = ArrayLengths::new(max_frame_count);
+    let [shared_file] = shared_file else {
+        // Empty buckets make every read miss, so no frame is needed.
+        let mut regions = FrameRegions::reserve(page_size, 0)?;
+        regions.control = map_control()?;
+        regions.buckets = Region::reserve(lengths.bucket_bytes)?;
+        let owner_id = MappedValue::new(Region::reserve(size_of::<u64>())?);
+        return Ok((FrameTable::from_regions(page_size, regions), owner_id));
+    };
+    let [headers, images] = layout.locate_arrays();
+    let regions = FrameRegions {
+        control: map_control()?,
+        headers: Region::map_read_only(shared_file, headers.offset, headers.length)?,
+        images: Region::map_read_only(shared_file, images.offset, images.length)?,
+        buckets: Region::map_read_only(index, ARRAYS_OFFSET, lengths.bucket_bytes)?,
+        undo_ring: Region::map_read_only(index, lengths.get_undo_offset(), RING_BYTES)?,
+        hints: Some(lengths.map_hints(hints)?),
+    };
+    let owner_id = Region::map_read_only(shared_file, OWNER_OFFSET, size_of::<u64>())?;
+    Ok((FrameTable::from_regions(page_size, regions), MappedValue::new(owner_id)))
+}

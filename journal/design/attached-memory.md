@@ -1,0 +1,33 @@
+# Attached readers: the memory that they share
+
+## Problem
+
+Only the frames' headers and images were in the shared file. A reader also needs the hash buckets, the undo ring, the visible LSN, the horizon and
+the node's freshness. A hit wrote the frame's usage, a new process reset the sequence numbers and could truncate the file, and 512 readers must not each
+need page tables for 48 GB. A reader must never harm the cache or another reader (invariant 18). [The channel](attached-readers.md) has its own entry.
+
+## Decisions
+
+**The index belongs to one process.** The control block, the buckets and the undo ring are in a sealed anonymous file that dies with its last mapping. A killed node's index never
+changes again, so its readers keep a consistent visible LSN, epoch and undo ring with no recovery. In the shared file they would have needed clearing at each start, and
+reserved space against `SIGBUS`. The cost is that an idle reader keeps a dead node's index allocated, about 1% of the cache's size, until its next request.
+
+**One word names the frames' owner.** A new process stores a random id before it touches anything, and a reader compares it after each copy, before it follows an undo position.
+A counter was rejected: emptying the file would reset it. Until then a dead node's frames stay exact, so `AT` reads continue through an outage.
+
+**Holes, not truncation.** A reader that was stopped inside a copy resumes on zeros, and fails the owner check or the sequence check. Waiting for readers to leave before a shrink
+was rejected, because a stopped reader would delay the node and each read would need a store. The cost is that such a reader faults in a few pages of the hole.
+
+**Usage goes to a second file,** the only one that readers can write: 4 bytes for each frame, and the tuner's sample. Eviction moves a hint into the header when the frame comes up.
+A hint can only make a frame newer and more frequent. Without the sample, the tuner would see only misses.
+
+**The epoch is published with the LSN.** A reader sees LSNs without any message, and must later prove them to a restarted node. An epoch's id never returns, so it is the
+sequence number of the pair, and an ordinary publication costs one more load.
+
+**A cache in private memory shares only its control block.** Its frames could be in an anonymous file. But after a `SIGKILL` nobody could free that file while one idle reader mapped it,
+and the next process would double the machine's use of memory.
+
+## What loom showed
+
+Rust allows only relaxed loads of read-only memory, so the readers' acquire loads became a load and a fence. The test that weakens each ordering then found a fence after the freshness
+to be redundant, and it was removed. It also found that a bounds check on links, which another owner's garbage requires, had hidden the one failure that showed the links' ordering. Tests now assert it.
