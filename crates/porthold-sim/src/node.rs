@@ -74,7 +74,7 @@ impl Node {
         let relay_port = (is_compute && world.parameters.has_relays).then(|| {
             RelayPort::open(world, node_index, log.clone(), relay_link.clone(), crashed.clone())
         });
-        let peer_port = (is_compute && world.parameters.has_copy_sources).then(|| {
+        let peer_port = (is_compute && world.parameters.has_peers()).then(|| {
             PeerPort::open(world, node_index, log.clone(), relay_link.clone(), crashed.clone())
         });
         let counts_records = !is_compute && !world.parameters.log_options.folds_page_changes;

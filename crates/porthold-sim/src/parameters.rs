@@ -135,6 +135,12 @@ impl Parameters {
         }
     }
 
+    /// Returns whether the computes read each other's caches. A peer seldom meets another history unless
+    /// the run has only restores.
+    pub fn has_peers(&self) -> bool {
+        self.has_copy_sources || matches!(self.faults[..], [Fault::Restore])
+    }
+
     pub fn draw_page(&self, context: &Context) -> PageId {
         let is_hot = context.draw_bool(self.hot_page_probability);
         context.choose(if is_hot { &self.pages[..2] } else { &self.pages })
