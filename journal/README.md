@@ -59,6 +59,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 
 - [client-library](design/client-library.md): The Rust client, and `bench` through it.
 - [affinity](design/affinity.md): The owner function, and queries that go to their pages' owners.
+- [peer-reads](design/peer-reads.md): A miss asks the page's owner, and owned pages outlive local copies.
 - [handover](design/handover.md): The replicas' membership, and replacing them without cooling the fleet's cache.
 - [client-overload](design/client-overload.md): Many clients on a full link, and discovery without polling.
 - [client-port-runtime](design/client-port-runtime.md): The I/O model of the client port.

@@ -1,6 +1,6 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 17] = [
+pub const SCENARIOS: [(&str, &str); 18] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-stored", include_str!("../../scenarios/payments-stored.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
@@ -17,6 +17,7 @@ pub const SCENARIOS: [(&str, &str); 17] = [
     ("chaos", include_str!("../../scenarios/chaos.toml")),
     ("chaos-affinity", include_str!("../../scenarios/chaos-affinity.toml")),
     ("chaos-shared-memory", include_str!("../../scenarios/chaos-shared-memory.toml")),
+    ("chaos-peers", include_str!("../../scenarios/chaos-peers.toml")),
     ("chaos-relays", include_str!("../../scenarios/chaos-relays.toml")),
 ];
 

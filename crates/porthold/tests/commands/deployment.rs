@@ -174,15 +174,12 @@ fn gives_a_read_only_client_no_more_access_through_a_relay_or_a_follower() {
     let unanswered = TcpListener::bind("127.0.0.1:0").unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let address = &config.find_node("replica-0").unwrap().admin_address;
-        writer
-            .connect_framed(address, config.get_identity(), FramedServiceId::Relay)
-            .await
-            .unwrap();
-        let refusal = reader
-            .connect_framed(address, config.get_identity(), FramedServiceId::Relay)
-            .await
-            .map(drop);
-        assert!(matches!(refusal, Err(Error::Unauthorized(_))), "{refusal:?}");
+        for service_id in [FramedServiceId::Relay, FramedServiceId::PeerReads] {
+            writer.connect_framed(address, config.get_identity(), service_id).await.unwrap();
+            let refusal =
+                reader.connect_framed(address, config.get_identity(), service_id).await.map(drop);
+            assert!(matches!(refusal, Err(Error::Unauthorized(_))), "{refusal:?}");
+        }
 
         for method in [LogMethod::Write, LogMethod::FindCommitIds, LogMethod::ReportDurableLsns] {
             for is_forwarded in [false, true] {

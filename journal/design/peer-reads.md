@@ -1,0 +1,97 @@
+# Peer reads: a miss asks the page's owner
+
+## The problem
+
+[Affinity](affinity.md) makes the replicas' memory one cache only for queries that have a key and use the client library. Stock Redis clients, attached
+processes, SQL, and queries whose steps read unrelated pages still fetched whatever their own replica lacked. With 5 to 12 dependent steps and a working set of six caches
+that is 7 fetches a query, and a p99 of 23 to 31 ms was measured on such workloads. A model gave 7 ms if a miss went to another replica in 300 us and a step added 100 us.
+
+The same model, for `payments` with 48 GB caches, showed that the eviction policy matters as much as the transport:
+
+| Fetches a query | 2 replicas | 8 | 40 |
+|---|---|---|---|
+| No peers | 0.46 | 0.46 | 0.46 |
+| Peers, with one LRU | 0.41 | 0.25 | 0.077 |
+| Peers, with 75% protected for owned pages | 0.38 | 0.14 | 0 |
+
+It also gave the cost where peers cannot hit: a query's CPU rose from 19 to 26 us.
+
+## The transport
+
+The page service's client and server could have carried peer reads. They were not used. That client chooses among equivalent nodes, retries, and has a window and a
+timer task for each group, and a peer is one node that must never be retried. Its heartbeats would also have run on every pair of replicas. `porthold-peers` has no sockets instead, so
+the simulation runs the real client and server.
+
+Each worker has its own connection to each peer, opened on first use and closed after a minute without one. A miss is queued under one uncontended lock, and the link's task runs after the
+client port's time slice, so the misses of that slice share a frame. The owner reads and replies on the worker that has the connection, with no task for a hit.
+
+A miss asks two copy sources in order: the owner, and for a page that this replica has just been given, the previous owner. A single source with a list of candidates would have repeated
+the cache's own loop over sources. With two, an owner that misses for a peer excludes only the first, and so still asks the previous owner.
+
+**A cycle.** Excluding the source is not enough to prevent forwarding. If two replicas each take the other for the owner, each one's read for its peer joins its own load, which waits for that peer. So a
+replica fetches for a peer only a page that it owns in its own view, and otherwise answers from memory.
+
+## When to stop waiting
+
+An owner's hit takes 0.4 ms and its fetch up to 5 ms, or far longer under overload, so one timeout cannot serve both. The owner therefore acknowledges each frame at once, with the hits.
+
+| Option | Result |
+|---|---|
+| One fixed timeout | Short, it repeats every slow fetch. Long, a paused owner costs every read that long. Not built |
+| Unacknowledged: one fetch time. Acknowledged: four | Built first. `mass-restart` made 1.40 fetches for each distinct page, mostly from abandoned reads: the asking replica's estimate lacks the owner's queue |
+| The same, but an acknowledged read waits up to 32 fetch times while the owner answers probes, and prefetches wait 100 ms | Chosen |
+
+Probes are empty frames. With real reads as probes, one in 64 steps of a distant peer would put a tenth of the queries of eight steps in the tail.
+
+## Owners that rarely hit
+
+The measured hit rate cannot decide alone: a bypassed owner gets no reads, so it never learns the pages, and a cold fleet would bypass itself for good. Sending a fixed 1/64 of the pages regardless does not help
+by itself either, because the owner has room for all of those, which overestimates its hit rate 64 times in capacity. So the owner keeps a direct-mapped table of 1/64 of its frames for that sample, and
+asks to be bypassed only when the table has been filled once and both it and the real cache hit under 15%. Frames have equal weight, so that reports do not outvote small queries.
+
+The sample is of groups of 8 pages. With extents of 64, a dense working set of six 128 MiB caches has about three sampled extents for each owner, and one owner in twenty would have none.
+Extrapolating from the first hits would bypass sooner, but also during the first pass over any data that is read in order, so it was not built. The cost is that uniform reads pay for peer reads until the caches have filled once.
+
+## Eviction
+
+A fixed protected share wastes memory in a small fleet and is too small in a large one. Instead a **copy**, a page whose owner is another replica, ages faster, and the two kinds compete in one policy.
+Pages that the fleet has stopped reading age out, so the share follows demand. The tuner counts a copy's miss as an eighth of a fetch.
+
+`cargo run --release -p eviction -- fleet`, in `experiments/`, runs the real policy and tuner on 8 or 12 caches of 16,384 pages with random routing. The cells are fetches and peer reads for
+each read, without the reports' own, on 8 replicas.
+
+| Workload | Copies age like other pages | As built |
+|---|---|---|
+| Six caches, slow drift | 0.39%, 83.4% | 0.10%, 83.5% |
+| Six caches, fast drift | 8.23%, 84.6% | 2.04%, 84.8% |
+| Six caches, 20% reports | 0.96%, 83.7% | 0.30%, 86.6% |
+| Six caches, 60% reports | 13.83%, 84.4% | 1.13%, 87.1% |
+| Zipf 0.7 over six caches, 20% reports | 12.02%, 52.6% | 0.59%, 63.5% |
+| Zipf 1.1 over five caches | 2.10%, 9.4% | 0.03%, 14.0% |
+| Zipf 1.1 over 150 caches | 13.99%, 17.9% | 11.44%, 23.0% |
+| Half a cache, fast drift | 2.00%, 14.0% | 2.00%, 21.8% |
+| Half a cache, 20% reports | 0.00%, 0.0% | 0.00%, 0.1% |
+
+**A wrong guess.** The first version only aged copies 32 times faster. That also divided their bonus for frequency by 32, so pages of reports, read once but owned, displaced a working set that fitted in every cache.
+Multiplying every bonus by 4 while the cache has copies fixed that. Runs of half the length, with fetches / peer reads in %:
+
+| Age factor, bonus factor, cost of a copy's miss | Six caches, fast drift | Six caches, 20% reports | 60% reports | Zipf 1.1, five caches | Half a cache, 20% reports |
+|---|---|---|---|---|---|
+| 32, 1, 1/32 | 2.04 / 85 | 0.19 / 87 | 8.65 / 87 | 0.14 / 15 | 0 / 40 |
+| 32, 4, 1/32 | 2.04 / 85 | 0.30 / 87 | 2.47 / 87 | 0.14 / 15 | 0 / 0 |
+| **32, 4, 1/8** | 2.04 / 85 | 0.30 / 87 | 2.49 / 87 | 0.15 / 14 | 0 / 0 |
+| 16, 4 (2 for most copies), 1/16 | 2.35 / 85 | 0.31 / 87 | 2.50 / 87 | 0.20 / 14 | 0 / 0 |
+| 8, 4 (1 for most copies), 1/8 | 2.67 / 85 | 0.36 / 86 | 2.66 / 87 | 0.47 / 13 | 0 / 0 |
+
+The primary asks no peer. When it did, its reads loaded a candidate's cache as a side effect, and its commits would have filled the owners with pages that no query reads.
+
+## Deliberate breaks
+
+| Break | Tests of `porthold-peers` | Simulation, 2,940 seeds |
+|---|---|---|
+| The asking replica skips the proof of history | Caught | Seed 1805 fails P1. No seed did until the runs with only restores were given peers |
+| A lagging owner labels its image with the requested LSN | Caught | Seed 200 fails P1 |
+| The owner reads at its newest LSN | Not run | No failure: the cache rejects an image that is too new |
+| An owner fetches a page that it does not own | Caught | Not run. It costs time only |
+| Copies age like owned pages | Caught: 22,808 fetches of 12,288 pages | Not run |
+| Peers do not share a turn | Caught | Not run |
