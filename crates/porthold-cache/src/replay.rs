@@ -220,7 +220,7 @@ impl CacheWriter {
         self.set_visible_lsn(lsn);
         for waiters in abandoned_waiters {
             let message = "the log's history was replaced during the read";
-            waiters.deliver_result(&Err(Error::Unavailable(message.into())));
+            waiters.deliver_result(Err(&Error::Unavailable(message.into())));
         }
     }
 

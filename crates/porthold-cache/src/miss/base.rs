@@ -29,7 +29,7 @@ pub(super) struct Base {
 }
 
 /// Gives `bytes` their own memory. A base that waits for records must not keep a whole reply frame.
-pub(super) fn detach_bytes(bytes: &Bytes) -> Bytes {
+pub(crate) fn detach_bytes(bytes: &Bytes) -> Bytes {
     Bytes::copy_from_slice(bytes)
 }
 

@@ -31,10 +31,23 @@ impl LoadParts {
         }
     }
 
+    pub(crate) fn is_copy(&self) -> bool {
+        matches!(self.base.origin, BaseOrigin::CopySource(_))
+    }
+
+    /// Returns the image, which is exact once [`Self::build_image`] has succeeded.
+    pub(crate) fn get_image(&self) -> &PageImage {
+        &self.base.image
+    }
+
+    pub(crate) fn get_image_mut(&mut self) -> &mut PageImage {
+        &mut self.base.image
+    }
+
     /// Rolls the base forward to the plan's LSN, and counts the load.
-    pub(crate) fn build_image(self, context: &CacheContext) -> Result<PageImage> {
-        let Self { mut plan, base, log_records } = self;
-        let Base { mut image, later_changes, origin } = base;
+    pub(crate) fn build_image(&mut self, context: &CacheContext) -> Result<()> {
+        let Self { plan, base, log_records } = self;
+        let Base { ref mut image, ref later_changes, origin } = *base;
         let tail_records = PageChanges {
             page: plan.page,
             after_lsn: plan.required_lsn,
@@ -45,12 +58,12 @@ impl LoadParts {
         let base_page_lsn = image.page_lsn;
         let needs_log = image.through_lsn < plan.required_lsn;
         let redo = &*context.services.redo;
-        roll_forward(&mut image, plan.range.start, intervals, redo, context.frames.page_size())?;
+        roll_forward(image, plan.range.start, intervals, redo, context.frames.page_size())?;
 
         let counter = match origin {
             BaseOrigin::CopySource(index) => {
                 context.copy_sources.count_outcome(index, CopyOutcome::Used);
-                return Ok(image);
+                return Ok(());
             }
             BaseOrigin::StaleFrame => Counter::StaleFrameLoads,
             BaseOrigin::Fetch if needs_log => Counter::LogLoads,
@@ -61,9 +74,9 @@ impl LoadParts {
         };
         context.metrics.add(counter, 1);
         if origin != BaseOrigin::StaleFrame {
-            count_unchanged_load(context, &plan, image.page_lsn);
+            count_unchanged_load(context, plan, image.page_lsn);
         }
-        Ok(image)
+        Ok(())
     }
 }
 

@@ -15,8 +15,11 @@ use crate::context::CacheContext;
 use crate::metrics::Counter;
 
 /// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
-/// half locates the entry.
+/// half locates the entry, and never has [`DETACH_FLAG`].
 pub(crate) type Tag = u64;
+
+/// Marks the tag of a fetch whose image is [detached](super::detach_bytes) before the lock is taken.
+pub(crate) const DETACH_FLAG: Tag = 1 << 31;
 
 /// Requests to send once the lock is released.
 pub(crate) type RequestList = SmallVec<[(Tag, Request); 8]>;
@@ -124,9 +127,9 @@ impl Entry {
         }
         match request {
             Request::Copy { .. } => self.fetch_started_at = None,
-            Request::Image { fetch, .. } | Request::DelayedImage { fetch, .. } => {
-                let must_wait =
-                    plan.applied_lsn.is_some_and(|lsn| lsn < fetch.request.not_modified_since);
+            Request::Image(fetch) | Request::DelayedImage { fetch, .. } => {
+                let need_lsn = fetch.request.request.not_modified_since;
+                let must_wait = plan.applied_lsn.is_some_and(|lsn| lsn < need_lsn);
                 self.admit_fetch(context, limits, must_wait, now)?;
             }
             Request::Records(request) if plan.max_queue_time.is_some() => {

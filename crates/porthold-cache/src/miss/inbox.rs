@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::task::Waker;
 
-use porthold_core::{Error, Lsn, PageImage, Result, prefetch_value};
+use porthold_core::{Error, Lsn, PageImage, Result};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -42,7 +42,7 @@ pub(crate) struct Inbox {
 }
 
 impl Waiter {
-    fn deliver_result(&self, result: &Result<PageImage>, is_plan_outdated: bool) {
+    fn deliver_result(&self, result: Result<&PageImage, &Error>, is_plan_outdated: bool) {
         let mut inbox = self.inbox.lock();
         let outcome = match result {
             // Invariant 2.
@@ -79,16 +79,14 @@ impl Waiters {
         self.first.is_none() && self.joined.is_empty()
     }
 
-    /// Starts loading what [`Self::deliver_result`] writes for the first waiter.
+    /// Returns the address that [`Self::deliver_result`] usually writes, to prefetch.
     #[inline]
-    pub(super) fn prefetch_inbox(&self) {
-        if let Some(waiter) = &self.first {
-            prefetch_value(Arc::as_ptr(&waiter.inbox));
-        }
+    pub(crate) fn locate_inbox(&self) -> *const Mutex<Inbox> {
+        self.first.as_ref().map_or(std::ptr::null(), |waiter| Arc::as_ptr(&waiter.inbox))
     }
 
     /// The caller must not hold the cache's lock.
-    pub(crate) fn deliver_result(&self, result: &Result<PageImage>) {
+    pub(crate) fn deliver_result(&self, result: Result<&PageImage, &Error>) {
         let joined = self.joined.iter().map(|(_, waiter)| waiter);
         for waiter in self.first.iter().chain(joined) {
             waiter.deliver_result(result, self.is_plan_outdated);

@@ -26,20 +26,23 @@ use crate::source::{Candidates, CopyOutcome, PageCopy, SourceIndex};
 
 const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
 
+pub(crate) struct Fetch {
+    pub(crate) request: ImageRequest,
+    /// Whether the plan expects that the page service has `not_modified_since`.
+    pub(crate) is_applied: bool,
+    /// Whether the image may have to wait for the log's records.
+    pub(crate) needs_records: bool,
+}
+
 pub(crate) enum Request {
     Copy {
         source: SourceIndex,
         request: PageRequest,
     },
-    /// `is_applied` says whether the plan expects that the page service has `not_modified_since`.
-    Image {
-        fetch: ImageRequest,
-        is_applied: bool,
-    },
+    Image(Fetch),
     /// As `Image`, but delayed because the last reply was invalid.
     DelayedImage {
-        fetch: ImageRequest,
-        is_applied: bool,
+        fetch: Fetch,
         send_at: Instant,
     },
     Records(PageChangesRequest),
@@ -265,11 +268,14 @@ impl Load {
         }
         self.base = BaseState::Fetching { not_modified_since, origin };
         let request = plan.create_page_request(not_modified_since);
-        let fetch = ImageRequest { request, range: plan.range.clone() };
-        let is_applied = self.is_fetch_applied();
+        let fetch = Fetch {
+            request: ImageRequest { request, range: plan.range.clone() },
+            is_applied: self.is_fetch_applied(),
+            needs_records: not_modified_since < plan.required_lsn,
+        };
         match send_at {
-            Some(send_at) => Request::DelayedImage { fetch, is_applied, send_at },
-            None => Request::Image { fetch, is_applied },
+            Some(send_at) => Request::DelayedImage { fetch, send_at },
+            None => Request::Image(fetch),
         }
     }
 
@@ -337,11 +343,6 @@ impl Load {
             Ok(image) => match request.validate_image(&image, self.plan.range.len()) {
                 Ok(()) => {
                     self.base = BaseState::Ready(Base::from_fetch(image, origin));
-                    if !self.is_complete()
-                        && let BaseState::Ready(base) = &mut self.base
-                    {
-                        base.image.bytes = detach_bytes(&base.image.bytes);
-                    }
                     return Ok(());
                 }
                 Err(error) => error,

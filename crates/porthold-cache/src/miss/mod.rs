@@ -31,11 +31,12 @@ mod roll_forward;
 mod sharing;
 mod table;
 
+pub(crate) use base::detach_bytes;
 pub(crate) use build::LoadParts;
-pub(crate) use entry::{RequestList, Tag};
+pub(crate) use entry::{DETACH_FLAG, RequestList, Tag};
 pub(crate) use fragment::FragmentPolicy;
 pub(crate) use inbox::{Inbox, Outcome, Waiter, Waiters};
 pub(crate) use limits::refuse_if;
-pub(crate) use load::{Load, Reply, Request};
+pub(crate) use load::{Fetch, Load, Reply, Request};
 pub(crate) use sharing::{Join, JoinPolicy};
 pub(crate) use table::{LoadAddresses, LoadTable, WaiterKey};

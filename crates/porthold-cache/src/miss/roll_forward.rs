@@ -1,7 +1,7 @@
 //! Turns any copy of a page, with its validity interval, into the exact image at a later LSN. This is
 //! the only proof that an image and its records join (invariant 6), whatever their sources.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use porthold_core::{Error, PageChanges, PageImage, Redo, Result};
 
 /// Extends `image`, which holds its page's bytes from `offset`, over each of `intervals` in turn.
@@ -13,7 +13,8 @@ pub(super) fn roll_forward<'a>(
     redo: &dyn Redo,
     page_size: usize,
 ) -> Result<()> {
-    let mut bytes = Vec::new();
+    let range = offset..offset + image.bytes.len();
+    let mut page_bytes = None;
     for &PageChanges { page, after_lsn, through_lsn, ref records } in intervals {
         if page != image.page || after_lsn > image.through_lsn {
             return Err(Error::Corrupt(format!(
@@ -23,13 +24,9 @@ pub(super) fn roll_forward<'a>(
             )));
         }
         for record in records.iter().filter(|record| record.lsn > image.through_lsn) {
-            if bytes.is_empty() {
-                // Records apply to a whole page. Around a fragment it holds zeros.
-                bytes.reserve_exact(page_size);
-                bytes.resize(offset, 0);
-                bytes.extend_from_slice(&image.bytes);
-                bytes.resize(page_size, 0);
-            }
+            let bytes = page_bytes.get_or_insert_with(|| {
+                expand_to_page(std::mem::take(&mut image.bytes), offset, page_size)
+            });
             match &record.record {
                 Some(record) => redo.apply(record, &mut &mut bytes[..])?,
                 None => bytes.fill(0),
@@ -38,10 +35,23 @@ pub(super) fn roll_forward<'a>(
         }
         image.through_lsn = image.through_lsn.max(through_lsn);
     }
-    if !bytes.is_empty() {
-        image.bytes = Bytes::from(bytes).slice(offset..offset + image.bytes.len());
+    if let Some(mut bytes) = page_bytes {
+        bytes.truncate(range.end);
+        bytes.advance(range.start);
+        image.bytes = bytes.freeze();
     }
     Ok(())
+}
+
+/// Returns a page that records can change, with `bytes` at `offset` and zeros around them. A whole page
+/// that nothing else refers to is not copied.
+fn expand_to_page(bytes: Bytes, offset: usize, page_size: usize) -> BytesMut {
+    if bytes.len() == page_size {
+        return bytes.into();
+    }
+    let mut page = BytesMut::zeroed(page_size);
+    page[offset..][..bytes.len()].copy_from_slice(&bytes);
+    page
 }
 
 #[cfg(test)]

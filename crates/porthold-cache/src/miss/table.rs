@@ -64,8 +64,8 @@ impl LoadAddresses {
         prefetch_value(std::ptr::without_provenance::<Entry>(address));
     }
 
-    fn record_entry(&self, entry: &Entry) {
-        let (slab_index, key) = locate_entry(entry.tag);
+    fn record_entry(&self, tag: Tag, entry: &Entry) {
+        let (slab_index, key) = locate_entry(tag);
         let address = std::ptr::from_ref(entry).addr() - key * size_of::<Entry>();
         // A store would take the cache line from every reader.
         if self.slabs[slab_index].load(Relaxed) != address {
@@ -131,6 +131,7 @@ impl LoadTable {
     }
 
     /// Runs `change` on a load that is still in progress. Meanwhile `limits` leaves that load out.
+    #[inline(always)]
     fn update_entry<T>(
         &mut self,
         tag: Tag,
@@ -181,36 +182,36 @@ impl LoadTable {
         self.limits.add_cost(entry.get_cost(), 1);
         let deadline = entry.load.get_copy_deadline();
         self.copy_deadlines.replace_deadline(tag, &mut entry.deadline_key, None, deadline);
-        self.addresses.record_entry(slot.insert(entry));
+        self.addresses.record_entry(tag, slot.insert(entry));
         Ok(WaiterKey { tag, joined_index: None })
     }
 
-    /// Passes `reply` to its load, if that is still in progress. Returns the load's parts if it is now
-    /// complete. After that, or after an error, the caller calls [`Self::remove_load`].
+    /// Passes `reply` to its load, if that is still in progress. If the load is now complete, its parts go
+    /// to `take_load`. After that, or after an error, the caller calls [`Self::remove_load`].
+    #[inline(always)]
     pub(crate) fn handle_reply(
         &mut self,
         context: &CacheContext,
         history: &History,
-        tag: Tag,
-        reply: Reply,
+        (tag, reply): (Tag, Reply),
         now: Instant,
         requests: &mut RequestList,
-    ) -> Result<Option<LoadParts>> {
+        take_load: impl FnOnce(LoadParts, &Waiters),
+    ) -> Result<()> {
         let result = self.update_entry(tag, |entry, limits, congestion| {
             if let Reply::Image(result) = &reply {
                 entry.record_fetch(result.is_ok(), limits, congestion, now);
             }
             entry.waiters.is_plan_outdated = entry.load.is_plan_outdated(&reply, now);
-            if entry.load.handle_reply(context, history, reply, now)? {
+            if entry.load.handle_reply(context, history, reply, now)? && !entry.load.is_complete() {
                 entry.collect_requests(context, limits, now, requests)?;
             }
-            let parts = entry.load.take_parts();
-            if parts.is_some() {
-                entry.waiters.prefetch_inbox();
+            if let Some(parts) = entry.load.take_parts() {
+                take_load(parts, &entry.waiters);
             }
-            Ok(parts)
+            Ok(())
         });
-        result.unwrap_or(Ok(None))
+        result.unwrap_or(Ok(()))
     }
 
     pub(crate) fn contains_load(&self, tag: Tag) -> bool {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use porthold_core::{Lsn, PageImage, Priority, Result, prefetch_line_for_write, prefetch_value};
+use porthold_core::{Error, Lsn, prefetch_line_for_write, prefetch_value};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::{Instant, sleep_until};
 
@@ -16,9 +16,12 @@ use crate::eviction::Placement;
 use crate::frames::ReservedFrame;
 use crate::inner::CacheInner;
 use crate::metrics::Counter;
-use crate::miss::{LoadParts, Reply, Request, RequestList, Tag, Waiters};
-use crate::source::{CacheEvent, ImageOrigin, LoadedPage};
+use crate::miss::{
+    DETACH_FLAG, Fetch, Inbox, LoadParts, Reply, Request, RequestList, Tag, Waiters,
+};
+use crate::source::{CacheEvent, LoadedPage};
 use crate::state::CacheState;
+use crate::sync::Mutex;
 
 /// Replies handled for each hold of the lock.
 const BATCH_LENGTH: usize = 16;
@@ -37,22 +40,22 @@ pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList)
                 let sink = &sinks.copies[usize::from(source)];
                 copies.push_request(&*context.copy_sources.get(source).source, sink, tag, request);
             }
-            Request::Image { fetch, is_applied } => {
+            Request::Image(Fetch { request, is_applied, needs_records }) => {
                 context.metrics.add(Counter::Fetches, 1);
                 let sink = if is_applied { &sinks.applied_fetches } else { &sinks.other_fetches };
-                let source = context.sources.prepare_images(fetch.request.page);
-                images.push_request(source, sink, tag, fetch);
+                let source = context.sources.prepare_images(request.request.page);
+                let tag = if needs_records { tag | DETACH_FLAG } else { tag };
+                images.push_request(source, sink, tag, request);
             }
             Request::Records(request) => {
                 context.metrics.add(Counter::LogReads, 1);
                 records.push_request(context.sources.get_records(), &sinks.records, tag, request);
             }
-            Request::DelayedImage { fetch, is_applied, send_at } => {
+            Request::DelayedImage { fetch, send_at } => {
                 let cache = cache.clone();
                 context.runtime.spawn(async move {
                     sleep_until(send_at).await;
-                    let request = Request::Image { fetch, is_applied };
-                    send_requests(&cache, &mut smallvec![(tag, request)]);
+                    send_requests(&cache, &mut smallvec![(tag, Request::Image(fetch))]);
                 });
             }
             Request::Completion => handle_batch(cache, &mut smallvec![(tag, Reply::Completion)]),
@@ -75,143 +78,142 @@ pub(super) fn handle_replies(cache: &Arc<CacheInner>, replies: impl Iterator<Ite
     }
 }
 
-/// A load that has every part.
+/// A load that has every part. It stays in its batch, since a move would copy hundreds of bytes.
 struct CompleteLoad {
     tag: Tag,
     parts: LoadParts,
     frame: Option<ReservedFrame>,
+    /// What to prefetch between the two holds of the lock.
+    ghost_address: *const u8,
+    inbox_address: *const Mutex<Inbox>,
+    /// Set if its image could not be built.
+    error: Option<Box<Error>>,
 }
 
-/// A load whose image has been built, and copied to its frame.
-struct BuiltLoad {
-    tag: Tag,
-    result: Result<PageImage>,
-    frame: Option<ReservedFrame>,
-    attributes: LoadAttributes,
-}
+impl CompleteLoad {
+    /// Builds the image, and copies it to the frame.
+    fn build_image(&mut self, context: &CacheContext) {
+        prefetch_line_for_write(self.ghost_address);
+        prefetch_value(self.inbox_address);
+        if let Err(error) = self.parts.build_image(context) {
+            self.error = Some(Box::new(error));
+        } else if let Some(frame) = &mut self.frame {
+            frame.fill(&context.frames, &self.parts.get_image().bytes);
+        }
+    }
 
-/// What installing an image needs to know of its load.
-#[derive(Clone, Copy)]
-struct LoadAttributes {
-    placement: Placement,
-    priority: Priority,
-    origin: ImageOrigin,
-}
-
-/// A load that has left the table.
-struct EndedLoad {
-    waiters: Waiters,
-    result: Result<PageImage>,
+    /// Returns whether the load continues with its next source (invariant 19).
+    fn has_failed_copy(&self) -> bool {
+        self.error.is_some() && self.parts.is_copy()
+    }
 }
 
 fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
-    let context = &cache.context;
-    let mut complete_loads = Batch::new();
-    let mut ended_loads = Batch::new();
+    let mut loads = Batch::new();
     let mut requests = RequestList::new();
-    advance_loads(cache, replies, &mut complete_loads, &mut ended_loads, &mut requests);
-
-    let mut built_loads = Batch::new();
-    for CompleteLoad { tag, parts, mut frame } in complete_loads.drain(..) {
-        let attributes = LoadAttributes {
-            placement: parts.plan.placement,
-            priority: parts.plan.options.priority,
-            origin: parts.get_origin(context),
-        };
-        let result = parts.build_image(context);
-        if let (Ok(image), Some(frame)) = (&result, &mut frame) {
-            frame.fill(&context.frames, &image.bytes);
-        }
-        built_loads.push(BuiltLoad { tag, result, frame, attributes });
+    for (waiters, error) in advance_loads(cache, replies, &mut loads, &mut requests) {
+        waiters.deliver_result(Err(&error));
     }
-
-    let mut failed_copy_tags = Vec::new();
-    if !built_loads.is_empty() {
-        for image in built_loads.iter().filter_map(|load| load.result.as_ref().ok()) {
-            cache.addresses.loads.prefetch_bucket(image.page);
+    if !loads.is_empty() {
+        for load in &mut loads {
+            load.build_image(&cache.context);
         }
-        let state = &mut *cache.state.lock();
-        state.loads.prefetch_counters();
-        prefetch_value(&state.pool);
-        for BuiltLoad { tag, mut result, mut frame, attributes } in built_loads.drain(..) {
-            if let Ok(image) = &mut result
-                && image.bytes.len() == context.frames.page_size()
-                && state.loads.contains_load(tag)
-            {
-                install_image(context, state, image, &mut frame, attributes);
-            }
-            if let Some(frame) = frame {
-                state.pool.cancel_reservation(frame);
-            }
-            if result.is_err() && matches!(attributes.origin, ImageOrigin::CopySource(_)) {
-                failed_copy_tags.push(tag);
-            } else {
-                ended_loads.push(EndedLoad { waiters: state.loads.remove_load(tag), result });
-            }
-        }
-    }
-    for load in &ended_loads {
-        load.waiters.deliver_result(&load.result);
+        finish_loads(cache, &mut loads);
     }
     if !requests.is_empty() {
         send_requests(cache, &mut requests);
     }
-    for tag in failed_copy_tags {
-        handle_batch(cache, &mut smallvec![(tag, Reply::CopyBuildFailure)]);
+    for load in loads.iter().filter(|load| load.has_failed_copy()) {
+        handle_batch(cache, &mut smallvec![(load.tag, Reply::CopyBuildFailure)]);
     }
 }
 
-/// Passes `replies` to their loads with one hold of the lock, and sorts the loads by what follows.
+/// Passes `replies` to their loads with one hold of the lock, and adds those that are now complete to
+/// `complete_loads`. Returns the waiters of each that has failed.
 fn advance_loads(
     cache: &CacheInner,
     replies: &mut Batch<(Tag, Reply)>,
     complete_loads: &mut Batch<CompleteLoad>,
-    ended_loads: &mut Batch<EndedLoad>,
     requests: &mut RequestList,
-) {
+) -> Vec<(Waiters, Error)> {
     let context = &cache.context;
     let now = Instant::now();
-    let mut ghost_addresses = Batch::new();
     let pages = replies.iter().filter_map(|(_, reply)| reply.get_page());
     pages.clone().for_each(|page| cache.addresses.history.prefetch_page(page));
     context.frames.prefetch_headers(pages);
+    let mut failures = Vec::new();
+    let CacheState { pool, history, loads, .. } = &mut *cache.state.lock();
+    loads.prefetch_counters();
+    prefetch_value(pool);
+    for (tag, reply) in replies.drain(..) {
+        let add_load = |mut parts: LoadParts, waiters: &Waiters| {
+            let plan = &mut parts.plan;
+            let mut frame = None;
+            if !plan.is_fragment(context) && history.is_tail_complete(plan.page, plan.lsn) {
+                frame = pool.reserve_frame_for(plan.page, &mut plan.placement);
+            }
+            // A prefetch waits for its TLB miss, so these do not run under the lock.
+            let ghost_address = pool.locate_ghost(plan.page);
+            let inbox_address = waiters.locate_inbox();
+            let load =
+                CompleteLoad { tag, parts, frame, ghost_address, inbox_address, error: None };
+            complete_loads.push(load);
+        };
+        if let Err(error) =
+            loads.handle_reply(context, history, (tag, reply), now, requests, add_load)
+        {
+            failures.push((loads.remove_load(tag), error));
+        }
+    }
+    failures
+}
+
+/// Installs the images of `loads` and ends them with one hold of the lock, and then tells their waiters.
+fn finish_loads(cache: &CacheInner, loads: &mut [CompleteLoad]) {
+    let context = &cache.context;
+    for load in &*loads {
+        cache.addresses.loads.prefetch_bucket(load.parts.plan.page);
+    }
+    let mut waiter_lists = Batch::new();
     let mut guard = cache.state.lock();
     let state = &mut *guard;
     state.loads.prefetch_counters();
     prefetch_value(&state.pool);
-    for (tag, reply) in replies.drain(..) {
-        match state.loads.handle_reply(context, &state.history, tag, reply, now, requests) {
-            Ok(None) => {}
-            Ok(Some(mut parts)) => {
-                let plan = &mut parts.plan;
-                let mut frame = None;
-                if !plan.is_fragment(context) && state.history.is_tail_complete(plan.page, plan.lsn)
-                {
-                    ghost_addresses.push(state.pool.locate_ghost(plan.page));
-                    frame = state.pool.reserve_frame_for(plan.page, &mut plan.placement);
-                }
-                complete_loads.push(CompleteLoad { tag, parts, frame });
-            }
-            Err(error) => {
-                let waiters = state.loads.remove_load(tag);
-                ended_loads.push(EndedLoad { waiters, result: Err(error) });
-            }
+    for load in &mut *loads {
+        if load.error.is_none()
+            && !load.parts.plan.is_fragment(context)
+            && state.loads.contains_load(load.tag)
+        {
+            install_image(context, state, &mut load.parts, &mut load.frame);
+        }
+        if let Some(frame) = load.frame.take() {
+            state.pool.cancel_reservation(frame);
+        }
+        if !load.has_failed_copy() {
+            waiter_lists.push(state.loads.remove_load(load.tag));
         }
     }
     drop(guard);
-    // A prefetch waits for its TLB miss, so these do not run under the lock.
-    ghost_addresses.iter().copied().for_each(prefetch_line_for_write);
+    let ended_loads = loads.iter().filter(|load| !load.has_failed_copy());
+    for (load, waiters) in ended_loads.zip(&waiter_lists) {
+        match &load.error {
+            Some(error) => waiters.deliver_result(Err(error)),
+            None => waiters.deliver_result(Ok(load.parts.get_image())),
+        }
+    }
 }
 
-/// Takes `frame`, which holds `image`, and caches it if it can be brought up to replay's position.
+/// Takes `frame`, which holds the image of `parts`, and caches it if it can be brought up to replay's position.
 fn install_image(
     context: &CacheContext,
     state: &mut CacheState,
-    image: &mut PageImage,
+    parts: &mut LoadParts,
     frame: &mut Option<ReservedFrame>,
-    attributes: LoadAttributes,
 ) {
-    let LoadAttributes { placement, priority, origin } = attributes;
+    let placement = parts.plan.placement;
+    let priority = parts.plan.options.priority;
+    let origin = parts.get_origin(context);
+    let image = parts.get_image_mut();
     let Some(records) = state.history.list_records_after(image.page, image.through_lsn) else {
         context.metrics.add(Counter::UninstalledImages, 1);
         return;

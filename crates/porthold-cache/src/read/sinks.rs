@@ -7,7 +7,7 @@ use porthold_core::{PageChanges, PageImage, Result, Sink};
 use super::completion::handle_replies;
 use crate::context::CacheContext;
 use crate::inner::{CacheInner, ReplySinks};
-use crate::miss::Reply;
+use crate::miss::{DETACH_FLAG, Reply, detach_bytes};
 use crate::source::{PageCopy, SourceIndex};
 
 pub(crate) fn create_sinks(cache: &Weak<CacheInner>, context: &CacheContext) -> ReplySinks {
@@ -32,7 +32,15 @@ impl Sink<PageImage> for ImageSink {
 
     fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<PageImage>)>) {
         let Some(cache) = self.cache.upgrade() else { return results.for_each(drop) };
-        handle_replies(&cache, results.map(|(tag, result)| (tag, Reply::Image(result))));
+        let create_reply = |(tag, mut result): (u64, Result<PageImage>)| {
+            if tag & DETACH_FLAG != 0
+                && let Ok(image) = &mut result
+            {
+                image.bytes = detach_bytes(&image.bytes);
+            }
+            (tag & !DETACH_FLAG, Reply::Image(result))
+        };
+        handle_replies(&cache, results.map(create_reply));
     }
 }
 
