@@ -5,8 +5,9 @@
 //! arrived. The Raft task, which is busy with appends, takes no part. No clock is involved.
 //! See `journal/design/latest-reads.md`.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, SinkExt, StreamExt};
@@ -15,18 +16,27 @@ use porthold_net::{FramedConnection, FramedService, FramedServiceId};
 use porthold_protocol::log_end::{IDLE_TIMEOUT, LogEndRequest, MAX_UNANSWERED_REQUESTS};
 use porthold_protocol::wire::{LogEnd, LogTerm};
 use prost::Message;
-use tokio::time::{Instant, interval_at, timeout};
+use tokio::time::{Instant, interval_at, sleep, timeout};
 
 use crate::shared::Shared;
+
+/// The time that the preferred follower has to answer, before the other is asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(1);
 
 struct EndServer {
     shared: Arc<Shared>,
     /// The Raft id and the client of each other node, once this one has led.
     peers: OnceLock<Vec<(u64, RoundClient)>>,
+    /// The index in `peers` of the last follower to confirm a term.
+    preferred_index: AtomicUsize,
 }
 
 pub(crate) fn create_end_service(shared: &Arc<Shared>) -> FramedService {
-    let server = Arc::new(EndServer { shared: shared.clone(), peers: OnceLock::new() });
+    let server = Arc::new(EndServer {
+        shared: shared.clone(),
+        peers: OnceLock::new(),
+        preferred_index: AtomicUsize::new(0),
+    });
     FramedService {
         id: FramedServiceId::LogEnd,
         identity: shared.cluster.get_identity(),
@@ -109,13 +119,24 @@ impl EndServer {
     /// Returns once the other nodes of a majority have answered a new request with `term`.
     async fn confirm_term(&self, term: u64) -> Option<()> {
         let peers = self.peers.get_or_init(|| self.create_peer_clients());
-        let mut replies = FuturesUnordered::from_iter(
-            peers.iter().map(|(id, client)| client.join_round().map(move |reply| (*id, reply))),
-        );
         let mut missing_count = raft::majority(peers.len() + 1) - 1;
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let ask_peer = |rank: usize| {
+            let is_hedge = rank >= missing_count;
+            let index = (first_index + rank) % peers.len();
+            let (node_id, client) = &peers[index];
+            async move {
+                if is_hedge {
+                    sleep(HEDGE_DELAY).await;
+                }
+                let reply = client.join_round().await?;
+                self.is_confirmation(&reply, *node_id, term).then_some(index)
+            }
+        };
+        let mut confirmations = FuturesUnordered::from_iter((0..peers.len()).map(ask_peer));
         while missing_count > 0 {
-            let (id, reply) = replies.next().await?;
-            if reply.is_some_and(|reply| self.is_confirmation(&reply, id, term)) {
+            if let Some(index) = confirmations.next().await? {
+                self.preferred_index.store(index, Ordering::Relaxed);
                 missing_count -= 1;
             }
         }
