@@ -58,6 +58,7 @@ impl Node {
         });
         let writer_slot = WriterSlot::default();
         let log = RemoteLog {
+            status_epoch: Arc::default(),
             link: log_link.clone(),
             log: world.log.clone(),
             writer_slot: writer_slot.clone(),

@@ -1,6 +1,7 @@
 //! A compute's client of the simulated log service.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -18,6 +19,9 @@ use tokio::time::sleep;
 use crate::context::{START_UNIX_MS, require, trace};
 use crate::network::{Direction, Link};
 
+/// As in the client of the real log.
+const END_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// The epoch of a compute's writer, while the writer is open.
 pub(crate) type WriterSlot = Arc<Mutex<Weak<Epoch>>>;
 
@@ -26,6 +30,8 @@ pub(crate) struct RemoteLog {
     pub link: Arc<Link>,
     pub log: MemoryLog,
     pub writer_slot: WriterSlot,
+    /// The epoch of the last status.
+    pub status_epoch: Arc<Mutex<Option<Epoch>>>,
 }
 
 impl RemoteLog {
@@ -157,7 +163,21 @@ impl LogService for RemoteLog {
             let reply = self.call(deadline, execute).await;
             let summary = reply.as_ref().map(|status| (status.end_lsn, status.epoch));
             trace!(self.link.context, "{} read_status -> {summary:?}", self.link.node_name);
+            if let Ok(status) = &reply {
+                *self.status_epoch.lock() = Some(status.epoch);
+            }
             reply
+        })
+    }
+
+    fn try_read_end(&self) -> BoxFuture<'_, Option<Lsn>> {
+        Box::pin(async move {
+            let status_epoch = (*self.status_epoch.lock())?;
+            let execute = |log: MemoryLog, deadline| async move { log.read_status(deadline).await };
+            let status = self.call(Deadline::now() + END_TIMEOUT, execute).await.ok()?;
+            let end_lsn = (status.epoch == status_epoch).then_some(status.end_lsn);
+            trace!(self.link.context, "{} try_read_end -> {end_lsn:?}", self.link.node_name);
+            end_lsn
         })
     }
 
