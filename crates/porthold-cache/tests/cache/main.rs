@@ -1,5 +1,6 @@
 //! Tests of the cache's public API against the in-memory services.
 
+mod attached;
 mod copy_sources;
 mod discards;
 mod fetch_ordering;

@@ -1,9 +1,11 @@
 //! No reader harms another, whatever it does and wherever it stops (invariant 18).
 #![expect(unsafe_code)]
 
+use std::fs::Permissions;
 use std::io::{IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::panic::AssertUnwindSafe;
 
@@ -19,7 +21,9 @@ use rand::{RngCore, SeedableRng};
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mprotect, munmap};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, waitpid};
+use rustix::process::{
+    DumpableBehavior, Pid, Signal, Uid, WaitOptions, getpid, kill_process, waitpid,
+};
 
 use super::*;
 
@@ -216,4 +220,30 @@ fn a_stopped_reader_delays_nothing_and_a_dead_one_holds_nothing() {
     drop(child);
     wait_until(|| get_metric(&workspace, "primary", "port_connections") == 1);
     assert_eq!(get_metric(&workspace, "primary", "port_shared_buffer_bytes"), 0);
+}
+
+#[test]
+fn a_reader_of_another_user_hits_and_cannot_reopen_the_cache_for_writing() {
+    const NOBODY: u32 = 65534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can start a process as another user");
+    }
+    let workspace = Workspace::start_cluster("--replicas 0");
+    workspace.commit_addition("primary", 7, 5);
+    for (path, mode) in [("", 0o755), (DATA, 0o755), (&format!("{DATA}/cluster.toml"), 0o644)] {
+        std::fs::set_permissions(workspace.locate(path), Permissions::from_mode(mode)).unwrap();
+    }
+    let child = Child::fork(|| {
+        rustix::thread::set_thread_uid(Uid::from_raw(NOBODY)).unwrap();
+        rustix::process::set_dumpable_behavior(DumpableBehavior::Dumpable).unwrap();
+        cache_number(&mut attach(&workspace, "primary"), &Session::default(), 7, 5);
+        let (_socket, descriptors, _) = attach_raw(&workspace, "");
+        assert_eq!(descriptors.len(), 3);
+        for descriptor in descriptors {
+            let path = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
+            assert!(std::fs::read_link(&path).is_ok());
+            assert!(std::fs::File::options().write(true).open(path).is_err());
+        }
+    });
+    child.expect_success();
 }
