@@ -66,6 +66,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [thread-per-core](design/thread-per-core.md): Each core has one single-threaded worker.
 - [port-batches](design/port-batches.md): Connections are served in batches.
 - [attached-readers](design/attached-readers.md): How a process that reads a node's cache asks that node for the rest.
+- [attached-memory](design/attached-memory.md): What such a process maps, and how it survives the node's restart.
 - [pipelining](design/pipelining.md): What pipelined commands may assume of each other.
 - [tagged-requests](design/tagged-requests.md): Tags let many sessions share a connection.
 - [unix-sockets](design/unix-sockets.md): Unix sockets on the client port.
