@@ -68,8 +68,17 @@ impl CacheState {
         }
     }
 
-    /// Plans a load at `lsn`, which was fixed before this reads the page's bound (invariant 4).
+    /// Plans `load`, whose LSN was fixed before this reads the page's bound (invariant 4).
     #[inline(always)]
+    pub(crate) fn read_history(&mut self, context: &CacheContext, load: &mut Load) {
+        let mut stale_image = None;
+        if context.config.roll_forward {
+            stale_image = self.pool.copy_stale_image(load.plan.page, load.plan.lsn);
+        }
+        load.read_history(context, &self.history, stale_image);
+    }
+
+    /// Creates a load at `lsn`, and plans it.
     pub(crate) fn plan_load(
         &mut self,
         context: &CacheContext,
@@ -77,8 +86,8 @@ impl CacheState {
         lsn: Lsn,
         options: ReadOptions,
     ) -> Load {
-        let stale_image =
-            if context.config.roll_forward { self.pool.copy_stale_image(page, lsn) } else { None };
-        Load::new(context, &self.history, page, lsn, options, stale_image)
+        let mut load = Load::new(context, page, lsn, options);
+        self.read_history(context, &mut load);
+        load
     }
 }

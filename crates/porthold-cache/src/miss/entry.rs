@@ -11,6 +11,7 @@ use super::congestion::Congestion;
 use super::inbox::{Waiter, Waiters};
 use super::limits::{LoadCost, LoadLimits, refuse_if};
 use super::load::{Load, Request};
+use super::plan::LoadPlan;
 use crate::context::CacheContext;
 use crate::metrics::Counter;
 
@@ -26,9 +27,9 @@ pub(crate) type RequestList = SmallVec<[(Tag, Request); 8]>;
 
 pub(crate) struct Entry {
     pub(super) tag: Tag,
-    pub(super) load: Load,
+    pub(crate) load: Load,
     pub(super) started_at: Instant,
-    pub(super) waiters: Waiters,
+    pub(crate) waiters: Waiters,
     pub(super) shard_index: usize,
     /// Set while it waits for a copy.
     pub(super) deadline_key: Option<DeadlineKey>,
@@ -44,33 +45,40 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    /// Creates the entry of a load that has sent nothing, unless its records exceed `limits`.
+    /// Creates the entry of an unplanned `load`, before the cache's lock is taken. It is boxed, so that the
+    /// holder moves only a pointer and leaves the entry's cache misses to this call.
     #[inline(always)]
-    pub(super) fn new(
+    pub(crate) fn new(
         context: &CacheContext,
-        limits: &LoadLimits,
-        tag: Tag,
         load: Load,
         waiter: Waiter,
         now: Instant,
-    ) -> Result<Self> {
-        let plan = &load.plan;
-        let record_bytes = plan.count_record_bytes().saturating_sub(context.frames.page_size());
-        let shard_index = limits.locate_shard(context, plan.page);
-        limits.admit_records(context, shard_index, record_bytes)?;
-        let wait = context.sources.find_images(plan.page).estimate_wait(plan.options.priority);
-        Ok(Self {
-            tag,
-            is_latency_sample: wait.is_zero() && !load.has_base(),
+    ) -> Box<Self> {
+        let LoadPlan { page, options, .. } = load.plan;
+        let shard_index = context.services.pages.locate_shard(page) as usize;
+        let wait = context.sources.find_images(page).estimate_wait(options.priority);
+        Box::new(Self {
+            tag: 0,
+            is_latency_sample: wait.is_zero(),
             load,
             started_at: now,
             waiters: Waiters { first: Some(waiter), ..Waiters::default() },
             shard_index,
             deadline_key: None,
-            record_bytes,
+            record_bytes: 0,
             is_waiting: false,
             fetch_started_at: Some(now),
         })
+    }
+
+    /// Accounts for the plan of a load that has sent nothing, unless its records exceed `limits`.
+    #[inline(always)]
+    pub(super) fn admit_plan(&mut self, context: &CacheContext, limits: &LoadLimits) -> Result<()> {
+        let record_bytes = self.load.plan.count_record_bytes();
+        self.record_bytes = record_bytes.saturating_sub(context.frames.page_size());
+        self.shard_index = limits.clamp_shard_index(self.shard_index);
+        self.is_latency_sample &= !self.load.has_base();
+        limits.admit_records(context, self.shard_index, self.record_bytes)
     }
 
     #[inline(always)]

@@ -68,7 +68,7 @@ impl Waiter {
 /// The misses that wait for one load.
 #[derive(Default)]
 pub(crate) struct Waiters {
-    pub(super) first: Option<Waiter>,
+    pub(crate) first: Option<Waiter>,
     pub(super) joined: Slab<Waiter>,
     /// Whether they plan again instead of taking the load's error.
     pub(super) is_plan_outdated: bool,

@@ -101,8 +101,12 @@ impl LoadLimits {
         prefetch_line_for_write(self.shards.as_ptr());
     }
 
-    pub(super) fn locate_shard(&self, context: &CacheContext, page: PageId) -> usize {
-        (context.services.pages.locate_shard(page) as usize).min(self.shards.len() - 1)
+    pub(super) fn clamp_shard_index(&self, shard_index: usize) -> usize {
+        shard_index.min(self.shards.len() - 1)
+    }
+
+    fn locate_shard(&self, context: &CacheContext, page: PageId) -> usize {
+        self.clamp_shard_index(context.services.pages.locate_shard(page) as usize)
     }
 
     /// Returns for how long a read at `lsn` may queue.

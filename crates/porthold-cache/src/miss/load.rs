@@ -114,26 +114,36 @@ pub(crate) struct Load {
 }
 
 impl Load {
-    /// Plans a load, which starts from `stale_image` if there is one.
+    /// Creates a load without the cache's lock. The caller then calls [`Self::read_history`].
     #[inline(always)]
     pub(crate) fn new(
         context: &CacheContext,
-        history: &History,
         page: PageId,
         lsn: Lsn,
         options: ReadOptions,
-        stale_image: Option<PageImage>,
     ) -> Self {
-        let stale_lsn = stale_image.as_ref().map(|image| image.through_lsn);
         Self {
-            plan: LoadPlan::new(context, history, page, lsn, options, stale_lsn),
-            base: stale_image
-                .map(Base::from_stale_frame)
-                .map_or(BaseState::Missing, BaseState::Ready),
+            plan: LoadPlan::new(context, page, lsn, options),
+            base: BaseState::Missing,
             log_records: RecordsState::Missing,
             may_read_log: context.can_read_log(),
             candidates: Candidates::default(),
             min_copy_lsn: lsn,
+        }
+    }
+
+    /// Plans the load, which starts from `stale_image` if there is one.
+    #[inline(always)]
+    pub(crate) fn read_history(
+        &mut self,
+        context: &CacheContext,
+        history: &History,
+        stale_image: Option<PageImage>,
+    ) {
+        let stale_lsn = stale_image.as_ref().map(|image| image.through_lsn);
+        self.plan.read_history(context, history, stale_lsn);
+        if let Some(image) = stale_image {
+            self.base = BaseState::Ready(Base::from_stale_frame(image));
         }
     }
 

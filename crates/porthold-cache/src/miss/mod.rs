@@ -33,7 +33,7 @@ mod table;
 
 pub(crate) use base::detach_bytes;
 pub(crate) use build::LoadParts;
-pub(crate) use entry::{DETACH_FLAG, RequestList, Tag};
+pub(crate) use entry::{DETACH_FLAG, Entry, RequestList, Tag};
 pub(crate) use fragment::FragmentPolicy;
 pub(crate) use inbox::{Inbox, Outcome, Waiter, Waiters};
 pub(crate) use limits::refuse_if;

@@ -35,33 +35,45 @@ fn copy_record(lsn: Lsn, record: &[u8]) -> PageRecord {
 }
 
 impl LoadPlan {
-    /// Plans for a base that is exact through `stale_lsn`, or else for the page service's.
+    /// Creates a plan that knows no changes, and so requires `lsn` itself. It needs no lock.
     #[inline(always)]
     pub(super) fn new(
         context: &CacheContext,
-        history: &History,
         page: PageId,
         lsn: Lsn,
         options: ReadOptions,
-        stale_lsn: Option<Lsn>,
     ) -> Self {
-        let applied_lsn = context.services.pages.get_applied_lsn(page);
-        let base_lsn = if context.config.roll_forward {
-            stale_lsn.or(applied_lsn).unwrap_or_default()
-        } else {
-            lsn
-        };
-        let (required_lsn, records) = history.split_changes(page, base_lsn, lsn);
         Self {
             page,
             lsn,
-            required_lsn,
-            tail_records: records.iter().map(|&(lsn, record)| copy_record(lsn, record)).collect(),
-            applied_lsn,
+            required_lsn: lsn,
+            tail_records: Vec::new(),
+            applied_lsn: context.services.pages.get_applied_lsn(page),
             options,
             range: 0..context.frames.page_size(),
             placement: Placement::Ordinary,
             max_queue_time: None,
+        }
+    }
+
+    /// Plans for a base that is exact through `stale_lsn`, or else for the page service's.
+    #[inline(always)]
+    pub(super) fn read_history(
+        &mut self,
+        context: &CacheContext,
+        history: &History,
+        stale_lsn: Option<Lsn>,
+    ) {
+        let base_lsn = if context.config.roll_forward {
+            stale_lsn.or(self.applied_lsn).unwrap_or_default()
+        } else {
+            self.lsn
+        };
+        let (required_lsn, records) = history.split_changes(self.page, base_lsn, self.lsn);
+        self.required_lsn = required_lsn;
+        if !records.is_empty() {
+            self.tail_records =
+                records.iter().map(|&(lsn, record)| copy_record(lsn, record)).collect();
         }
     }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
-use porthold_core::{Lsn, PageId, Result, prefetch_line_for_write, prefetch_value};
+use porthold_core::{Lsn, PageId, Result, prefetch_line, prefetch_line_for_write, prefetch_value};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ use super::copy_deadlines::CopyDeadlines;
 use super::entry::{Entry, RequestList, Tag};
 use super::inbox::{Waiter, Waiters};
 use super::limits::LoadLimits;
-use super::load::{Load, Reply, Request};
+use super::load::{Reply, Request};
 use super::plan::LoadPlan;
 use crate::context::CacheContext;
 use crate::hash::hash_to_index;
@@ -28,6 +28,8 @@ use crate::history::History;
 use crate::metrics::get_stripe_index;
 
 const SLAB_COUNT: usize = 32;
+/// A thread with more loads prefetches only some of them.
+const ADDRESSES_PER_SLAB: usize = 512;
 const BUCKET_COUNT: usize = 4096;
 
 /// Identifies a waiter until it is removed or its load ends.
@@ -44,8 +46,8 @@ type Bucket = SmallVec<[(PageId, Tag); 1]>;
 /// wrong address costs time, not correctness.
 pub(crate) struct LoadAddresses {
     buckets: usize,
-    /// The first entry of each slab, which moves as the slab grows.
-    slabs: [AtomicUsize; SLAB_COUNT],
+    /// By slab and key.
+    entries: Vec<[AtomicUsize; ADDRESSES_PER_SLAB]>,
 }
 
 impl LoadAddresses {
@@ -56,27 +58,26 @@ impl LoadAddresses {
         prefetch_line_for_write(std::ptr::without_provenance::<Bucket>(address));
     }
 
-    /// Starts loading what [`LoadTable::handle_reply`] reads.
+    /// Starts loading what [`LoadTable::handle_reply`] reads for each of `tags`.
     #[inline]
-    pub(crate) fn prefetch_load(&self, tag: Tag) {
-        let (slab_index, key) = locate_entry(tag);
-        let address = self.slabs[slab_index].load(Relaxed) + key * size_of::<Entry>();
-        prefetch_value(std::ptr::without_provenance::<Entry>(address));
+    pub(crate) fn prefetch_loads(&self, tags: impl Iterator<Item = Tag> + Clone) {
+        tags.clone().for_each(|tag| prefetch_line(self.get_entry_address(tag)));
+        for tag in tags {
+            let address = self.get_entry_address(tag).load(Relaxed);
+            prefetch_value(std::ptr::without_provenance::<Entry>(address));
+        }
     }
 
-    fn record_entry(&self, tag: Tag, entry: &Entry) {
+    #[inline]
+    fn get_entry_address(&self, tag: Tag) -> &AtomicUsize {
         let (slab_index, key) = locate_entry(tag);
-        let address = std::ptr::from_ref(entry).addr() - key * size_of::<Entry>();
-        // A store would take the cache line from every reader.
-        if self.slabs[slab_index].load(Relaxed) != address {
-            self.slabs[slab_index].store(address, Relaxed);
-        }
+        &self.entries[slab_index][key % ADDRESSES_PER_SLAB]
     }
 }
 
 pub(crate) struct LoadTable {
     /// One for each thread, which so reuses its own cache lines and not those of another's last load.
-    slabs: [CachePadded<Slab<Entry>>; SLAB_COUNT],
+    slabs: [CachePadded<Slab<Box<Entry>>>; SLAB_COUNT],
     /// The newest load of each whole page, which later misses join. A `HashMap` cannot be prefetched.
     buckets: Vec<Bucket>,
     pub(crate) addresses: Arc<LoadAddresses>,
@@ -101,8 +102,8 @@ fn select_bucket(page: PageId) -> usize {
 impl LoadTable {
     pub(crate) fn new(shard_count: u32) -> Self {
         let buckets = vec![Bucket::new(); BUCKET_COUNT];
-        let addresses =
-            LoadAddresses { buckets: buckets.as_ptr().addr(), slabs: Default::default() };
+        let entries = (0..SLAB_COUNT).map(|_| [const { AtomicUsize::new(0) }; _]).collect();
+        let addresses = LoadAddresses { buckets: buckets.as_ptr().addr(), entries };
         Self {
             slabs: Default::default(),
             buckets,
@@ -148,23 +149,23 @@ impl LoadTable {
         Some(output)
     }
 
-    /// Registers `load`, under the hold of the lock that planned it, and adds its first requests.
+    /// Registers the load of `entry`, under the hold of the lock that planned it, and adds its first requests.
     #[inline(always)]
     pub(crate) fn start_load(
         &mut self,
         context: &CacheContext,
-        load: Load,
-        waiter: Waiter,
+        mut entry: Box<Entry>,
         now: Instant,
         requests: &mut RequestList,
     ) -> Result<WaiterKey> {
-        let LoadPlan { page, applied_lsn, .. } = load.plan;
+        let LoadPlan { page, applied_lsn, .. } = entry.load.plan;
         self.sequence_number = self.sequence_number.wrapping_add(1);
         let slab_index = get_stripe_index() % SLAB_COUNT;
         let slot = self.slabs[slab_index].vacant_entry();
         let tag =
             u64::from(self.sequence_number) << 32 | (slot.key() * SLAB_COUNT + slab_index) as u64;
-        let mut entry = Entry::new(context, &self.limits, tag, load, waiter, now)?;
+        entry.tag = tag;
+        entry.admit_plan(context, &self.limits)?;
         if !entry.load.plan.is_service_ready() {
             self.lowest_applied_lsn = self.lowest_applied_lsn.into_iter().chain(applied_lsn).min();
         }
@@ -182,7 +183,8 @@ impl LoadTable {
         self.limits.add_cost(entry.get_cost(), 1);
         let deadline = entry.load.get_copy_deadline();
         self.copy_deadlines.replace_deadline(tag, &mut entry.deadline_key, None, deadline);
-        self.addresses.record_entry(tag, slot.insert(entry));
+        self.addresses.get_entry_address(tag).store(std::ptr::from_ref(&*entry).addr(), Relaxed);
+        slot.insert(entry);
         Ok(WaiterKey { tag, joined_index: None })
     }
 
@@ -223,16 +225,16 @@ impl LoadTable {
     pub(crate) fn remove_all_loads(&mut self) -> Vec<Waiters> {
         let entries = self.slabs.iter().flat_map(|slab| slab.iter());
         let tags: Vec<_> = entries.map(|(_, entry)| entry.tag).collect();
-        tags.into_iter().map(|tag| self.remove_load(tag)).collect()
+        tags.into_iter().filter_map(|tag| Some(self.remove_load(tag)?.waiters)).collect()
     }
 
-    /// Ends a load if it is in progress, and returns its waiters.
-    pub(crate) fn remove_load(&mut self, tag: Tag) -> Waiters {
+    /// Ends a load if it is in progress, and returns its entry, to drop outside the lock.
+    pub(crate) fn remove_load(&mut self, tag: Tag) -> Option<Box<Entry>> {
         if !self.contains_load(tag) {
-            return Waiters::default();
+            return None;
         }
         let (slab_index, key) = locate_entry(tag);
-        let entry = &mut self.slabs[slab_index][key];
+        let mut entry = self.slabs[slab_index].remove(key);
         let deadline = entry.load.get_copy_deadline();
         self.copy_deadlines.replace_deadline(tag, &mut entry.deadline_key, deadline, None);
         self.limits.add_cost(entry.get_cost(), -1);
@@ -244,9 +246,7 @@ impl LoadTable {
         if bucket.spilled() {
             bucket.shrink_to_fit();
         }
-        let waiters = std::mem::take(&mut entry.waiters);
-        self.slabs[slab_index].remove(key);
-        waiters
+        Some(entry)
     }
 
     /// Adds `waiter` to a load that [`Self::find_load`] has just returned.

@@ -18,11 +18,21 @@ use crate::state::CacheState;
 /// The misses of one read that are in progress at once. Its others start as these finish.
 pub(super) const MAX_CONCURRENT_MISSES: usize = 1024;
 
-/// Admits a read at `lsn` that has `misses`.
+/// Returns whether a request for one of `misses` may have to queue. It needs no lock.
+pub(super) fn has_queue(context: &CacheContext, misses: &[Miss], options: ReadOptions) -> bool {
+    let has_fetch_queue = |miss: &Miss| {
+        !context.sources.find_images(miss.slice.page).estimate_wait(options.priority).is_zero()
+    };
+    !context.sources.get_records().estimate_wait(options.priority).is_zero()
+        || misses.iter().take(MAX_CONCURRENT_MISSES).any(has_fetch_queue)
+}
+
+/// Admits a read at `lsn` that has `misses`. `is_queued` is their result of [`has_queue`].
 pub(super) fn admit_read(
     context: &CacheContext,
     state: &mut CacheState,
     misses: &mut [Miss],
+    is_queued: bool,
     lsn: Lsn,
     options: ReadOptions,
     now: Instant,
@@ -31,7 +41,7 @@ pub(super) fn admit_read(
     let miss_count = misses.len();
     let is_refused = misses.iter_mut().take(MAX_CONCURRENT_MISSES).any(|miss| {
         state.loads.limits.is_shard_full(context, miss.slice.page, miss_count, priority)
-            || !admit_miss(context, state, miss, lsn, options, now)
+            || (is_queued && !admit_miss(context, state, miss, lsn, options, now))
     });
     state.loads.limits.record_admission(lsn, priority, is_refused, now);
     refuse_if(context, is_refused)

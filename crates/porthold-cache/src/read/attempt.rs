@@ -1,7 +1,6 @@
 //! One attempt at a slice that the hit path did not find. It runs under the cache's lock.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_core::{Lsn, PageId, Priority, Result};
@@ -10,12 +9,11 @@ use tokio::time::Instant;
 use crate::context::CacheContext;
 use crate::eviction::Placement;
 use crate::metrics::Counter;
-use crate::miss::{Inbox, Join, JoinPolicy, Load, RequestList, Waiter, WaiterKey};
+use crate::miss::{Entry, Join, JoinPolicy, Load, RequestList, WaiterKey};
 use crate::read_options::{ReadOptions, Slice};
 use crate::read_source::ReadSource;
 use crate::source::Candidates;
 use crate::state::CacheState;
-use crate::sync::Mutex;
 
 /// One attempt at a valid slice.
 pub(crate) struct Miss {
@@ -77,12 +75,11 @@ pub(super) struct MissStarter<'a> {
 
 impl MissStarter<'_> {
     /// Reads `miss` into `output` and returns its `page_lsn`, if it is resident after all. Otherwise it
-    /// joins or starts a load, whose outcome reaches `inbox` with `miss_index`.
+    /// joins a load with the waiter of `entry`, or starts the load of `entry`.
     pub(super) fn start_miss(
         &mut self,
         miss: &mut Miss,
-        miss_index: usize,
-        inbox: Arc<Mutex<Inbox>>,
+        mut entry: Box<Entry>,
         output: &mut [u8],
     ) -> Result<Option<Lsn>> {
         let Self { context, lsn, options, now, .. } = *self;
@@ -96,31 +93,32 @@ impl MissStarter<'_> {
         }
         let is_first_attempt = miss.is_first_attempt();
         context.metrics.add(Counter::Misses, usize::from(is_first_attempt));
-        let range = offset..offset + length;
-        let mut waiter = Waiter { inbox, miss_index, lsn, range };
         if let Some(join) = Join::find(&self.state.loads, page, lsn, miss.policy, options, now) {
             context.metrics.add(Counter::SharedMisses, usize::from(is_first_attempt));
+            let waiter = entry.waiters.first.take().expect("a new entry has a waiter");
             miss.waiter_key = Some(self.state.loads.join_load(context, join.tag, waiter, now)?);
             miss.join = Some(Box::new(join));
             return Ok(None);
         }
-        let mut load = self.state.plan_load(context, page, lsn, options);
-        if self.choose_fragment(&load, &waiter.range) {
+        let Entry { load, waiters, .. } = &mut *entry;
+        self.state.read_history(context, load);
+        let range = offset..offset + length;
+        if self.choose_fragment(load, &range) {
             context.metrics.add(Counter::FragmentLoads, 1);
-            load.limit_to_fragment(waiter.range, &self.state.history, &*context.services.redo);
-            waiter.range = 0..length;
+            load.limit_to_fragment(range, &self.state.history, &*context.services.redo);
+            waiters.first.as_mut().expect("a new entry has a waiter").range = 0..length;
         } else if is_first_attempt
             && !is_resident
             && let Some(newest_load) = self.plan_newest_load(page)
         {
-            load = newest_load;
+            *load = newest_load;
         }
         load.plan.placement = self.placement;
         if !miss.candidates.is_empty() {
             load.plan.max_queue_time = miss.max_queue_time;
             load.set_candidates(miss.candidates, context, &self.state.history);
         }
-        let key = self.state.loads.start_load(context, load, waiter, now, self.requests)?;
+        let key = self.state.loads.start_load(context, entry, now, self.requests)?;
         miss.waiter_key = Some(key);
         Ok(None)
     }

@@ -17,7 +17,7 @@ use crate::frames::ReservedFrame;
 use crate::inner::CacheInner;
 use crate::metrics::Counter;
 use crate::miss::{
-    DETACH_FLAG, Fetch, Inbox, LoadParts, Reply, Request, RequestList, Tag, Waiters,
+    DETACH_FLAG, Entry, Fetch, Inbox, LoadParts, Reply, Request, RequestList, Tag, Waiters,
 };
 use crate::source::{CacheEvent, LoadedPage};
 use crate::state::CacheState;
@@ -70,10 +70,7 @@ pub(super) fn handle_replies(cache: &Arc<CacheInner>, replies: impl Iterator<Ite
     let mut replies = replies.peekable();
     let mut batch = Batch::new();
     while replies.peek().is_some() {
-        for (tag, reply) in replies.by_ref().take(BATCH_LENGTH) {
-            cache.addresses.loads.prefetch_load(tag);
-            batch.push((tag, reply));
-        }
+        batch.extend(replies.by_ref().take(BATCH_LENGTH));
         handle_batch(cache, &mut batch);
     }
 }
@@ -88,6 +85,8 @@ struct CompleteLoad {
     inbox_address: *const Mutex<Inbox>,
     /// Set if its image could not be built.
     error: Option<Box<Error>>,
+    /// Set once it has left the table.
+    entry: Option<Box<Entry>>,
 }
 
 impl CompleteLoad {
@@ -111,8 +110,8 @@ impl CompleteLoad {
 fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
     let mut loads = Batch::new();
     let mut requests = RequestList::new();
-    for (waiters, error) in advance_loads(cache, replies, &mut loads, &mut requests) {
-        waiters.deliver_result(Err(&error));
+    for (entry, error) in advance_loads(cache, replies, &mut loads, &mut requests) {
+        entry.waiters.deliver_result(Err(&error));
     }
     if !loads.is_empty() {
         for load in &mut loads {
@@ -129,15 +128,16 @@ fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
 }
 
 /// Passes `replies` to their loads with one hold of the lock, and adds those that are now complete to
-/// `complete_loads`. Returns the waiters of each that has failed.
+/// `complete_loads`. Returns each that has failed.
 fn advance_loads(
     cache: &CacheInner,
     replies: &mut Batch<(Tag, Reply)>,
     complete_loads: &mut Batch<CompleteLoad>,
     requests: &mut RequestList,
-) -> Vec<(Waiters, Error)> {
+) -> Vec<(Box<Entry>, Error)> {
     let context = &cache.context;
     let now = Instant::now();
+    cache.addresses.loads.prefetch_loads(replies.iter().map(|&(tag, _)| tag));
     let pages = replies.iter().filter_map(|(_, reply)| reply.get_page());
     pages.clone().for_each(|page| cache.addresses.history.prefetch_page(page));
     context.frames.prefetch_headers(pages);
@@ -155,14 +155,21 @@ fn advance_loads(
             // A prefetch waits for its TLB miss, so these do not run under the lock.
             let ghost_address = pool.locate_ghost(plan.page);
             let inbox_address = waiters.locate_inbox();
-            let load =
-                CompleteLoad { tag, parts, frame, ghost_address, inbox_address, error: None };
+            let load = CompleteLoad {
+                tag,
+                parts,
+                frame,
+                ghost_address,
+                inbox_address,
+                error: None,
+                entry: None,
+            };
             complete_loads.push(load);
         };
         if let Err(error) =
             loads.handle_reply(context, history, (tag, reply), now, requests, add_load)
         {
-            failures.push((loads.remove_load(tag), error));
+            failures.extend(loads.remove_load(tag).map(|entry| (entry, error)));
         }
     }
     failures
@@ -174,7 +181,6 @@ fn finish_loads(cache: &CacheInner, loads: &mut [CompleteLoad]) {
     for load in &*loads {
         cache.addresses.loads.prefetch_bucket(load.parts.plan.page);
     }
-    let mut waiter_lists = Batch::new();
     let mut guard = cache.state.lock();
     let state = &mut *guard;
     state.loads.prefetch_counters();
@@ -190,15 +196,15 @@ fn finish_loads(cache: &CacheInner, loads: &mut [CompleteLoad]) {
             state.pool.cancel_reservation(frame);
         }
         if !load.has_failed_copy() {
-            waiter_lists.push(state.loads.remove_load(load.tag));
+            load.entry = state.loads.remove_load(load.tag);
         }
     }
     drop(guard);
-    let ended_loads = loads.iter().filter(|load| !load.has_failed_copy());
-    for (load, waiters) in ended_loads.zip(&waiter_lists) {
+    for load in &*loads {
+        let Some(entry) = &load.entry else { continue };
         match &load.error {
-            Some(error) => waiters.deliver_result(Err(error)),
-            None => waiters.deliver_result(Ok(load.parts.get_image())),
+            Some(error) => entry.waiters.deliver_result(Err(error)),
+            None => entry.waiters.deliver_result(Ok(load.parts.get_image())),
         }
     }
 }

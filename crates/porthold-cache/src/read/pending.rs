@@ -9,14 +9,14 @@ use porthold_core::{Error, Lsn, Priority, Result};
 use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::admission::{MAX_CONCURRENT_MISSES, admit_read};
+use super::admission::{MAX_CONCURRENT_MISSES, admit_read, has_queue};
 use super::attempt::{Miss, MissStarter};
 use super::completion::send_requests;
 use crate::eviction::Placement;
 use crate::inner::CacheInner;
 use crate::metrics::Counter;
-use crate::miss::{Inbox, JoinPolicy, Outcome, RequestList};
-use crate::read_options::ReadOptions;
+use crate::miss::{Entry, Inbox, JoinPolicy, Load, Outcome, RequestList, Waiter};
+use crate::read_options::{ReadOptions, Slice};
 use crate::sync::Mutex;
 
 /// The most misses that one hold of the lock starts.
@@ -226,25 +226,28 @@ impl PendingRead {
         let Self { lsn, options, placement, .. } = *self;
         let context = &self.cache.context;
         let now = Instant::now();
-        // Under the lock, each atomic increment would wait for the stores of the miss before.
-        let mut inboxes: SmallVec<[_; MAX_BATCH_MISSES]> = SmallVec::new();
-        for _ in self.started_count..end {
-            inboxes.push(self.inbox.clone());
-        }
         for miss in &self.misses[self.started_count..end] {
             self.cache.addresses.prefetch_page(miss.slice.page);
         }
+        let mut entries: SmallVec<[_; MAX_BATCH_MISSES]> = SmallVec::new();
+        for miss_index in self.started_count..end {
+            let Slice { page, offset, length } = self.misses[miss_index].slice;
+            let inbox = self.inbox.clone();
+            let waiter = Waiter { inbox, miss_index, lsn, range: offset..offset + length };
+            entries.push(Entry::new(context, Load::new(context, page, lsn, options), waiter, now));
+        }
+        let is_queued = self.started_count == 0 && has_queue(context, &self.misses, options);
         let state = &mut *self.cache.state.lock();
         state.loads.prefetch_counters();
         self.cache.addresses.history.update_usage(&state.history);
         if self.started_count == 0 {
-            admit_read(context, state, &mut self.misses, lsn, options, now)?;
+            admit_read(context, state, &mut self.misses, is_queued, lsn, options, now)?;
         }
         let mut starter = MissStarter { context, state, lsn, options, placement, now, requests };
-        for (index, inbox) in (self.started_count..end).zip(inboxes.drain(..)) {
+        for (index, entry) in (self.started_count..end).zip(entries.drain(..)) {
             self.started_count += 1;
             let miss = &mut self.misses[index];
-            match starter.start_miss(miss, index, inbox, output) {
+            match starter.start_miss(miss, entry, output) {
                 Ok(Some(page_lsn)) => page_lsns[miss.slice_index] = page_lsn,
                 Ok(None) => self.pending_count += 1,
                 Err(error) => {
