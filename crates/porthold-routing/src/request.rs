@@ -5,6 +5,9 @@ use porthold_core::{
     Result,
 };
 
+/// The aligned pages whose log reads go to one node.
+const AFFINITY_PAGES: u64 = 8;
+
 /// A request that any number of endpoints may execute, any number of times.
 pub trait Request: Send + 'static {
     /// The value of a successful reply.
@@ -57,10 +60,11 @@ impl Request for ImageRequest {
 impl Request for PageChangesRequest {
     type Reply = PageChanges;
 
-    /// A log node caches its results by page.
+    /// A log node caches its results by page. Adjacent pages are read together, and then share a packet.
     fn get_options(&self) -> RequestOptions {
         let PageChangesRequest { page, priority, deadline, through_lsn, .. } = *self;
-        RequestOptions { priority, deadline, need_lsn: through_lsn, affinity: Some(page.0) }
+        let affinity = Some(page.0 / AFFINITY_PAGES);
+        RequestOptions { priority, deadline, need_lsn: through_lsn, affinity }
     }
 
     fn validate_reply(&self, changes: &PageChanges) -> Result<()> {
