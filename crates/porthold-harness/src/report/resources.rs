@@ -27,7 +27,7 @@ pub struct Machine {
     pub steal_cores: f64,
 }
 
-/// All the CPU time of a process after the warm-up, divided by the number of queries.
+/// All the CPU time of a process after the warm-up, divided by the number of verified queries.
 #[derive(Debug, Serialize)]
 pub struct Cpu {
     /// It includes replay.

@@ -46,8 +46,9 @@ impl Report {
         let get_cache_counter =
             |name| get_counter(&observations.metrics.roles, Role::Replica, name);
         let reader_hit_count = observations.readers.map_or(0, |readers| readers.usage.hit_count);
-        let get_query_mean =
-            |name| compute_ratio(get_cache_counter(name), queries.measured.scheduled as f64);
+        // In an overloaded run most failed queries were never sent, and would dilute every cost.
+        let query_count = queries.measured.verified;
+        let get_query_mean = |name| compute_ratio(get_cache_counter(name), query_count as f64);
         let deferred_step_count = get_query_mean("port_deferred_reads_total");
         let profile = QueryProfile {
             step_count: deferred_step_count + get_query_mean("port_immediate_reads_total"),
@@ -79,10 +80,7 @@ impl Report {
                     get_cache_counter("cache_misses_total"),
                     get_cache_counter("cache_reads_total") + reader_hit_count as f64,
                 ),
-                fetches_per_query: compute_ratio(
-                    get_cache_counter("cache_fetches_total"),
-                    queries.measured.scheduled as f64,
-                ),
+                fetches_per_query: get_query_mean("cache_fetches_total"),
                 peer_reads_per_query: get_query_mean("peer_reads_total"),
                 hedged_share: compute_ratio(
                     get_cache_counter("page_client_hedges_total"),
@@ -91,7 +89,7 @@ impl Report {
                 max_rss_bytes: observations.metrics.replica_max_rss_bytes,
             },
             replica_load: summarize_replica_load(&observations.metrics),
-            cpu: summarize_cpu(&observations, queries.measured.scheduled),
+            cpu: summarize_cpu(&observations, query_count),
             fetch_delay,
             peer_delay,
             overhead,

@@ -93,6 +93,29 @@ fn runs_through_the_client_library_over_tls_and_reports_its_costs() {
 }
 
 #[test]
+fn divides_the_costs_of_an_overloaded_run_by_its_verified_queries() {
+    // One session completes under 50 queries a second, each of which fetches its own page.
+    let workspace = create_workspace(
+        "[cluster]\nreplicas = 1\ncache_size = '32MiB'\nprewarm = false\nfetch_delay = '20ms'\n\
+         [workload]\ngenerator = 'payments'\ninterface = 'client'\nconnections = 1\n\
+         commits_per_second = 0\nqueries_per_second = 0\nrandom_queries_per_second = 1000\n\
+         warmup = '0s'\nduration = '2s'\n",
+    );
+    workspace.run("bench scenario.toml --json report.json");
+    let report = read_report(&workspace);
+    let get_number = |key| report.pointer(key).and_then(Value::as_f64).unwrap();
+    let verified_count = get_number("/queries/measured/verified");
+    assert!(verified_count > 0.0 && get_number("/queries/measured/failed") > 5.0 * verified_count);
+    for (mean_key, total) in [
+        ("/cache/fetches_per_query", get_number("/counters/replica/cache_fetches_total")),
+        ("/cpu/replica_us_per_query", get_number("/counters/replica/cpu_seconds_total") * 1e6),
+    ] {
+        let ratio = get_number(mean_key) * verified_count / total;
+        assert!((0.999..1.001).contains(&ratio), "{mean_key}: ratio={ratio}");
+    }
+}
+
+#[test]
 fn runs_queries_in_attached_processes_through_a_restart_of_their_node() {
     for (process_count, position) in [(2, "min"), (8, "latest")] {
         let workspace = create_workspace(&format!(
