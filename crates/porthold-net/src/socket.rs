@@ -3,7 +3,7 @@
 mod fork;
 
 use std::io::{self, IoSlice};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -21,7 +21,6 @@ pub struct Socket {
     traffic: TrafficGuard,
     _close_on_fork: CloseOnFork,
     pub(crate) stream: TcpStream,
-    is_polled: bool,
 }
 
 impl Socket {
@@ -30,22 +29,17 @@ impl Socket {
             traffic: TrafficGuard::new(&stream),
             _close_on_fork: CloseOnFork::new(&stream),
             stream,
-            is_polled: false,
         }
     }
 
-    /// While `is_polled`, input wakes no thread until 64 KiB are unread, and each read is a system
-    /// call. The caller must then read periodically.
-    #[allow(unsafe_code)]
-    pub fn set_polled(&mut self, is_polled: bool) {
-        if std::mem::replace(&mut self.is_polled, is_polled) == is_polled {
-            return;
-        }
-        let min_bytes: libc::c_int = if is_polled { 64 << 10 } else { 1 };
-        let (value, length) = ((&raw const min_bytes).cast(), size_of_val(&min_bytes) as u32);
-        let descriptor = self.stream.as_raw_fd();
-        // SAFETY: the kernel reads `length` bytes of `value`. Linux accepts any on a TCP socket.
-        unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) };
+    /// Returns whether the peer is on this machine, as far as the addresses show.
+    pub fn is_peer_local(&self) -> bool {
+        let Ok((local, peer)) =
+            self.stream.local_addr().and_then(|it| Ok((it, self.stream.peer_addr()?)))
+        else {
+            return SockRef::from(&self.stream).local_addr().is_ok_and(|address| address.is_unix());
+        };
+        peer.ip().is_loopback() || peer.ip() == local.ip()
     }
 
     /// Registers a duplicate of the descriptor with the calling thread's runtime, and closes the
@@ -60,25 +54,11 @@ impl Socket {
 }
 
 impl AsyncRead for Socket {
-    #[allow(unsafe_code)]
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.is_polled {
-            // SAFETY: `recv` writes only initialized bytes.
-            match SockRef::from(&self.stream).recv(unsafe { buffer.unfilled_mut() }) {
-                Ok(length) => {
-                    // SAFETY: it has written `length` of them.
-                    unsafe { buffer.assume_init(length) };
-                    buffer.advance(length);
-                    return Poll::Ready(Ok(()));
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Poll::Ready(Err(error)),
-            }
-        }
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
@@ -126,7 +106,6 @@ impl AsyncWrite for Socket {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
@@ -134,26 +113,13 @@ mod tests {
     use crate::measure_traffic;
 
     #[tokio::test]
-    async fn a_polled_socket_returns_input_without_an_event_and_signals_it_again_afterwards() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut server = Socket::new(listener.accept().await.unwrap().0);
-        server.set_polled(true);
-        assert!(server.read_u8().now_or_never().is_none());
-        client.write_all(&[1, 2]).await.unwrap();
-        let read_both = async {
-            let first = loop {
-                tokio::task::yield_now().await;
-                if let Some(byte) = server.read_u8().now_or_never() {
-                    break byte.unwrap();
-                }
-            };
-            assert!(server.stream.readable().now_or_never().is_none());
-            server.set_polled(false);
-            [first, server.read_u8().await.unwrap()]
-        };
-        let timeout = std::time::Duration::from_secs(60);
-        assert_eq!(tokio::time::timeout(timeout, read_both).await, Ok([1, 2]));
+    async fn a_peer_on_loopback_or_a_unix_socket_is_local() {
+        let listener = TcpListener::bind("127.0.0.2:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        assert!(Socket::new(client).is_peer_local());
+        let (unix, _peer) = tokio::net::UnixStream::pair().unwrap();
+        let unix = TcpStream::from_std(crate::convert_unix_stream(unix).unwrap()).unwrap();
+        assert!(Socket::new(unix).is_peer_local());
     }
 
     #[tokio::test]

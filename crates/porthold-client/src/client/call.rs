@@ -12,7 +12,8 @@ use porthold_routing::ErrorClass;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::link::{REPLY_GRACE, TARGET_BATCH_REQUESTS};
+use super::link::REPLY_GRACE;
+use super::pacing::TARGET_BATCH_REQUESTS;
 use super::state::{Caller, Request, RequestKind, Response, Shared, State, WINDOW_PERMITS};
 
 const BYTES_PER_PERMIT: usize = 16 << 10;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn, select_ok};
 use porthold_core::{Error, Result};
-use porthold_net::{LazyTimer, Stream};
+use porthold_net::Stream;
 use porthold_routing::Liveness;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
@@ -20,16 +20,11 @@ use super::NodeAddress;
 use super::call::describe_no_reply;
 use super::handshake::Handshake;
 use super::heartbeat::{Heartbeat, IDLE_INTERVAL, LATE_COMMIT_AGE, Urgency};
+use super::pacing::{Pacer, TARGET_BATCH_REQUESTS};
 use super::rotation::{MAX_CONNECTIONS, Rotation};
 use super::socket::{RETAINED_BYTES, Socket};
 use super::state::{Caller, Node, RequestKind, Response, Shared, State};
 
-/// A batch of this many requests is never held.
-pub(super) const TARGET_BATCH_REQUESTS: usize = 32;
-/// A link that sends this many requests in a tick, or about 50,000 a second, is busy.
-const BUSY_TICK_REQUESTS: usize = 1000;
-/// A link that sends this many small batches in a tick while replies are owed polls its sockets.
-const POLLING_TICK_BATCHES: usize = 32;
 /// With this many unanswered requests, a link that is not busy also uses all of a node's workers.
 const MIN_PARALLEL_REQUESTS: usize = 16;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -124,16 +119,7 @@ struct Link<'a> {
     /// One for each of the node's workers. A link with little load opens only one.
     max_socket_count: usize,
     opening_streams: Option<BoxFuture<'a, Vec<Stream>>>,
-    batch_sent_at: Instant,
-    batch_timer: LazyTimer,
-    /// The requests sent since the last tick, and whether those before it made the link busy.
-    tick_request_count: usize,
-    is_busy: bool,
-    /// The batches sent since the last tick that could have been held.
-    tick_small_batch_count: usize,
-    /// Set while the sockets are read once in `max_batch_delay`, and not when replies arrive. The
-    /// next steps would be held anyway, and a wake-up for each reply is costly at both ends.
-    polled_at: Option<Instant>,
+    pacer: Pacer,
     tick: Pin<Box<Sleep>>,
     /// Follows the node's `next_expiry`, so that no call needs a timer of its own.
     expiry_timer: Pin<Box<Sleep>>,
@@ -169,20 +155,18 @@ impl<'a> Link<'a> {
         }
         drop(state);
         shared.route_changes.notify_waiters();
+        let mut stream = handshake.connection.into_stream();
+        let max_batch_delay = shared.options.max_batch_delay.min(TICK_INTERVAL);
+        let pacer = Pacer::new(max_batch_delay, stream.get_socket_mut().is_peer_local(), now);
         Self {
             shared,
             index,
             window,
-            sockets: vec![Socket::new(handshake.connection.into_stream())],
+            sockets: vec![Socket::new(stream)],
             rotation: Rotation::default(),
             max_socket_count: handshake.worker_count.min(MAX_CONNECTIONS),
             opening_streams: None,
-            batch_sent_at: now,
-            batch_timer: LazyTimer::default(),
-            tick_request_count: 0,
-            is_busy: false,
-            tick_small_batch_count: 0,
-            polled_at: None,
+            pacer,
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
             expiry_timer: Box::pin(sleep_until(now)),
             heartbeat,
@@ -221,13 +205,6 @@ impl<'a> Link<'a> {
         }
         self.send_batch(context, now)?;
         self.expire_requests(context);
-        if let Some(polled_at) = self.polled_at {
-            if self.poll_batch_delay(context, polled_at).is_pending() {
-                return Ok(());
-            }
-            self.polled_at = Some(now);
-            context.waker().wake_by_ref();
-        }
         let (mut result, mut has_input) = (Ok(()), false);
         for (index, socket) in self.sockets.iter_mut().enumerate() {
             let is_probed = socket.has_unanswered_probe();
@@ -244,6 +221,9 @@ impl<'a> Link<'a> {
             self.deliver_responses();
             // The next turn reads on. The callers run before it, and add their next steps to its batch.
             context.waker().wake_by_ref();
+        } else if self.pacer.should_spin(now) {
+            // Unlike waking itself, this lets the runtime run its other tasks and poll its sockets first.
+            let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
         }
         result
     }
@@ -265,14 +245,7 @@ impl<'a> Link<'a> {
         self.wakers.drain(..).for_each(Waker::wake);
     }
 
-    /// Resolves `max_batch_delay` after `start`, or at once if no timer can be created.
-    fn poll_batch_delay(&mut self, context: &mut Context<'_>, start: Instant) -> Poll<()> {
-        let end = start + self.shared.options.max_batch_delay.min(TICK_INTERVAL);
-        self.batch_timer.poll_until(context, end.into_std()).map(drop)
-    }
-
-    /// Writes the node's batch. A busy link holds a small one for `max_batch_delay` after the last,
-    /// but only while it expects replies, as Nagle's algorithm does. See `journal/design/client-library.md`.
+    /// Writes the node's batch, unless the pacer holds it behind an unanswered one.
     fn send_batch(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<()> {
         let mut guard = self.shared.state.lock();
         let State { nodes, endpoints, statistics, primary_index, .. } = &mut *guard;
@@ -284,15 +257,12 @@ impl<'a> Link<'a> {
         if self.tick.deadline() > now + TICK_INTERVAL {
             self.tick.as_mut().reset(now + TICK_INTERVAL);
         }
-        let sent_count = endpoints.count_attempts(self.index) - node.batch_request_count;
-        let can_hold =
-            node.batch_request_count < TARGET_BATCH_REQUESTS && self.is_busy && sent_count > 0;
-        let is_held = can_hold
-            && match self.polled_at {
-                Some(polled_at) => polled_at < self.batch_sent_at,
-                None => self.poll_batch_delay(context, self.batch_sent_at).is_pending(),
-            };
-        if is_held {
+        let request_count = node.batch_request_count;
+        let owed_count = endpoints.count_attempts(self.index) - request_count;
+        if owed_count > 0
+            && self.rotation.is_batch_unanswered()
+            && self.pacer.poll_release(context, request_count, now).is_pending()
+        {
             return Ok(());
         }
         let (count, sockets) = (self.sockets.len(), &mut self.sockets);
@@ -302,10 +272,10 @@ impl<'a> Link<'a> {
             return Ok(());
         };
         std::mem::swap(output, &mut node.batch);
-        node.sent_request_count += node.batch_request_count as u64;
+        node.batch_request_count = 0;
+        node.sent_request_count += request_count as u64;
         node.sent_batch_count += 1;
-        self.heartbeat.request_count += node.batch_request_count;
-        self.tick_request_count += std::mem::take(&mut node.batch_request_count);
+        self.heartbeat.request_count += request_count;
         statistics.batch_count += 1;
         self.sockets[self.rotation.index].needs_heartbeat |= *primary_index == Some(self.index);
         let has_backoff = node.commit_window.backoff.is_active;
@@ -313,8 +283,7 @@ impl<'a> Link<'a> {
         if has_backoff && now >= self.heartbeat.get_due_time(Urgency::Busy, self.sockets.len()) {
             self.send_ping(now);
         }
-        self.batch_sent_at = now;
-        self.tick_small_batch_count += usize::from(can_hold);
+        self.pacer.record_batch(request_count, owed_count, now);
         let _ = self.sockets[self.rotation.index].poll_output(context)?;
         Ok(())
     }
@@ -350,11 +319,7 @@ impl<'a> Link<'a> {
 
     /// Ends the wait of calls that another node should take, and sends heartbeats.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
-        self.is_busy = std::mem::take(&mut self.tick_request_count) >= BUSY_TICK_REQUESTS;
-        let is_polled = std::mem::take(&mut self.tick_small_batch_count) >= POLLING_TICK_BATCHES
-            && !self.shared.options.max_batch_delay.is_zero();
-        self.polled_at = is_polled.then(|| self.polled_at.unwrap_or(now));
-        self.sockets.iter_mut().for_each(|socket| socket.set_polled(is_polled));
+        self.pacer.handle_tick();
         let mut guard = self.shared.state.lock();
         let is_deposed = guard.find_reachable_primary().is_some_and(|index| index != self.index);
         let State { nodes, endpoints, .. } = &mut *guard;
@@ -406,7 +371,7 @@ impl<'a> Link<'a> {
         node.commit_window.update_slots(now);
         self.lost_at = (liveness == Liveness::Lost).then(|| self.lost_at.unwrap_or(now));
         if now >= first_deadline + REPLY_GRACE && self.probed_at < first_deadline {
-            if node.batch_request_count == 0 || self.batch_sent_at > first_deadline {
+            if node.batch_request_count == 0 || self.pacer.batch_sent_at > first_deadline {
                 self.sockets.iter_mut().for_each(Socket::send_probe);
                 self.probed_at = now;
             } else {
@@ -449,7 +414,7 @@ impl<'a> Link<'a> {
             self.send_ping(now);
             self.sockets.iter_mut().for_each(Socket::shrink_buffers);
             let missing_count = self.max_socket_count.saturating_sub(self.sockets.len());
-            if (self.is_busy || attempt_count >= MIN_PARALLEL_REQUESTS) && missing_count > 0 {
+            if (self.pacer.is_busy || attempt_count >= MIN_PARALLEL_REQUESTS) && missing_count > 0 {
                 let open = || open_streams(self.shared, self.index, missing_count).boxed();
                 self.opening_streams.get_or_insert_with(open);
             }

@@ -15,6 +15,7 @@ mod forwarding;
 mod handshake;
 mod heartbeat;
 mod link;
+mod pacing;
 mod query;
 mod resend_limit;
 mod rotation;
@@ -45,8 +46,8 @@ pub struct ClientOptions {
     pub timeout: Duration,
     /// How long to wait for the first connection. The default is 10 s.
     pub connect_timeout: Duration,
-    /// How long a client that sends a node over 50,000 requests a second may hold one, so that more
-    /// share its packet, and may leave a reply unread. The default is 100 us.
+    /// How long a client that sends a node over 50,000 requests a second may hold one while the
+    /// last batch is unanswered, so that more share its packet. The default is 250 us.
     pub max_batch_delay: Duration,
     /// Whether to use every compute that the cluster lists, at the address that it lists. Turn it off
     /// to use only the nodes passed to [`Client::with_nodes`], for example through proxies.
@@ -59,7 +60,7 @@ impl Default for ClientOptions {
             credentials: Credentials::default(),
             timeout: Duration::from_secs(1),
             connect_timeout: Duration::from_secs(10),
-            max_batch_delay: Duration::from_micros(100),
+            max_batch_delay: Duration::from_micros(250),
             discovers_nodes: true,
         }
     }

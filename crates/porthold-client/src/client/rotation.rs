@@ -1,7 +1,7 @@
 //! Chooses which of a node's connections takes the next batch. See `journal/design/tagged-requests.md`.
 //!
 //! Each is served by one worker, and the workers differ in spare time. A connection keeps its turn
-//! while it answers sooner than the average, so a busier worker gets fewer batches.
+//! unless it answers much later than the average, so a busier worker gets fewer batches.
 
 use std::time::Duration;
 
@@ -11,6 +11,11 @@ pub(super) const MAX_CONNECTIONS: usize = 16;
 /// A batch of misses has no prompt reply, and must not dominate the average.
 const MAX_SAMPLE: Duration = Duration::from_millis(2);
 const AVERAGED_SAMPLES: u32 = 32;
+/// A connection is slow at this many times the average delay. While it stays in use, the replies of
+/// its misses share packets with those of its next batches.
+const SLOW_FACTOR: u32 = 2;
+/// Ends a turn whose delays are steady, so that the average covers every connection.
+const MAX_TURN_BATCHES: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Rotation {
@@ -18,6 +23,7 @@ pub(super) struct Rotation {
     pub index: usize,
     /// Its last delay in this turn, from a write to the next input.
     last_delay: Duration,
+    turn_batch_count: u32,
     mean_delay: Duration,
     /// Each connection's oldest write that no input has followed.
     written_at: [Option<Instant>; MAX_CONNECTIONS],
@@ -32,14 +38,21 @@ impl Rotation {
         mut is_writable: impl FnMut(usize) -> bool,
     ) -> Option<usize> {
         let wait = self.written_at[self.index].map_or(Duration::ZERO, |time| now - time);
-        let is_slow = wait.max(self.last_delay) > self.mean_delay;
-        let first = self.index + usize::from(is_slow);
+        let is_slow = wait.max(self.last_delay) > SLOW_FACTOR * self.mean_delay;
+        let first = self.index + usize::from(is_slow || self.turn_batch_count >= MAX_TURN_BATCHES);
         let index = (first..count).chain(0..first).find(|&index| is_writable(index))?;
         if std::mem::replace(&mut self.index, index) != index {
             self.last_delay = Duration::ZERO;
+            self.turn_batch_count = 0;
         }
+        self.turn_batch_count = self.turn_batch_count.saturating_add(1);
         self.written_at[index].get_or_insert(now);
         Some(index)
+    }
+
+    /// Returns whether no input has followed the last write on its connection.
+    pub fn is_batch_unanswered(&self) -> bool {
+        self.written_at[self.index].is_some()
     }
 
     /// Records input that connection `index` had by `now`.
@@ -66,11 +79,24 @@ mod tests {
             let index = rotation.select_connection(4, now, |index| index != 3).unwrap();
             assert!(batch_number == 0 || (previous_index, index) != (0, 0), "batch {batch_number}");
             batch_counts[index] += 1;
-            now += Duration::from_micros([300, 100, 100][index] + batch_number * 37 % 200);
+            now += Duration::from_micros([900, 100, 100][index] + batch_number * 37 % 200);
             rotation.record_input(index, now);
         }
         let [slow, first, second, blocked] = batch_counts;
         assert!(slow > 0 && slow < first.min(second) && blocked == 0, "{batch_counts:?}");
         assert_eq!(rotation.select_connection(4, now, |_| false), None);
+    }
+
+    #[test]
+    fn shares_batches_equally_among_connections_with_a_steady_delay() {
+        let (mut rotation, mut now) = (Rotation::default(), Instant::now());
+        let mut batch_counts = [0; 4];
+        for _ in 0..10_000 {
+            let index = rotation.select_connection(4, now, |_| true).unwrap();
+            batch_counts[index] += 1;
+            now += Duration::from_micros(500);
+            rotation.record_input(index, now);
+        }
+        assert!(batch_counts.iter().all(|count| (2450..2550).contains(count)), "{batch_counts:?}");
     }
 }

@@ -47,11 +47,6 @@ impl Socket {
         }
     }
 
-    /// See [`porthold_net::Socket::set_polled`].
-    pub fn set_polled(&mut self, is_polled: bool) {
-        self.stream.get_socket_mut().set_polled(is_polled);
-    }
-
     /// Returns the buffer for the next write, unless the last one is unfinished.
     pub fn get_free_output(&mut self) -> Option<&mut Vec<u8>> {
         self.output.is_empty().then_some(&mut self.output)
