@@ -103,8 +103,10 @@ impl<'a> Snapshot<'a> {
         true
     }
 
+    /// Starts loading the resident ones of `slices` into the processor's cache, for reads that follow
+    /// at once. It fetches nothing, and accepts any slice.
     #[inline(always)]
-    fn prefetch_frames(self, slices: &[Slice]) {
+    pub fn prefetch_frames(self, slices: &[Slice]) {
         self.cache.context.frames.prefetch_slices(slices.iter().copied());
     }
 

@@ -11,7 +11,9 @@ use porthold_protocol::resp::{MAX_SMALL_REQUEST_BYTES, RequestParser};
 
 use crate::limits::Limits;
 use crate::queue_delay::{Backlog, RoundTimer};
-use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session, SessionState};
+use crate::session::{
+    Admission, BUFFERS_EXHAUSTED, LOOK_AHEAD_BYTES, Scratch, Session, SessionState,
+};
 use crate::socket::Socket;
 
 /// The most input that one turn executes, which bounds how long it delays other connections.
@@ -248,6 +250,7 @@ impl<'a> Connection<'a> {
     ) {
         self.is_scheduled = false;
         scratch.output.clear();
+        scratch.tagged_request_count = 0;
         if !self.turn.has_input_room && self.session.is_idle() && self.unsent.is_empty() {
             // The incomplete request can neither finish nor be skipped.
             self.session.queue_error(BUFFERS_EXHAUSTED, &mut scratch.output);
@@ -390,9 +393,14 @@ impl<'a> Connection<'a> {
     /// Offers buffered requests to the session, and returns whether it took any.
     fn execute_requests(&mut self, scratch: &mut Scratch) -> bool {
         let mut offset = 0;
+        let mut look_ahead_end = 0;
         while scratch.output.len() < TURN_OUTPUT_BYTES && offset <= RECEIVE_BYTES {
             let max_request_bytes = self.get_max_request_bytes();
             let input = &self.input.as_slice()[offset..];
+            if offset >= look_ahead_end {
+                self.session.look_ahead(input, scratch);
+                look_ahead_end = offset + LOOK_AHEAD_BYTES;
+            }
             let admission = match self.parser.parse_request(input, max_request_bytes) {
                 Ok(None) => {
                     self.may_have_request = false;

@@ -37,6 +37,11 @@ const RUN_QUEUE_PASSES: u32 = 8;
 const MAX_BATCHED_INPUT_BYTES: usize = (8 << 10) + 320;
 /// A turn with more output sends it at once.
 const MAX_BATCHED_OUTPUT_BYTES: usize = 2 << 10;
+/// A turn with this many tagged requests shows a client that waits for this loop, and whose next
+/// batch follows soon. A loop with a core of its own then polls for `SPIN_TIME` instead of sleeping,
+/// since a wake-up delays a step and its sender. See `journal/design/serving-path.md`.
+const MIN_SPIN_REQUESTS: usize = 16;
+const SPIN_TIME: Duration = Duration::from_micros(200);
 const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
@@ -109,6 +114,8 @@ struct EventLoop<'a> {
     events: Events,
     receive_buffer: Vec<u8>,
     scratch: Scratch,
+    /// `None` unless the loop has a core of its own.
+    spin_end: Option<Instant>,
 }
 
 /// Serves the sockets of `arrivals`. Once that closes, answers the running commands and returns.
@@ -116,6 +123,7 @@ pub(crate) async fn run_event_loop(
     port: &PortState,
     state: &LoopState,
     selector: Selector,
+    has_own_core: bool,
     mut arrivals: mpsc::Receiver<NewConnection>,
 ) {
     let mut event_loop = EventLoop {
@@ -135,6 +143,7 @@ pub(crate) async fn run_event_loop(
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
         scratch: Scratch::default(),
+        spin_end: has_own_core.then(Instant::now),
     };
     let stall_interval =
         (port.limits.stall_timeout / STALL_CHECK_COUNT).max(Duration::from_millis(1));
@@ -200,8 +209,9 @@ impl EventLoop<'_> {
                 self.round_timer.finish_round(now);
             }
         }
-        let can_sleep =
-            self.round.is_empty() && self.selector.0.poll_read_ready(context).is_pending();
+        let can_sleep = self.round.is_empty()
+            && self.spin_end.is_none_or(|spin_end| now >= spin_end)
+            && self.selector.0.poll_read_ready(context).is_pending();
         let mut ready = self.ready.lock();
         if can_sleep && ready.keys.is_empty() {
             ready.sleeper = Some(context.waker().clone());
@@ -279,6 +289,11 @@ impl EventLoop<'_> {
     fn execute_turn(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         connection.execute_turn(&mut self.round_timer, now, &mut self.scratch);
+        if self.scratch.tagged_request_count >= MIN_SPIN_REQUESTS
+            && let Some(spin_end) = &mut self.spin_end
+        {
+            *spin_end = now + SPIN_TIME;
+        }
         let (output, start) = (&mut self.scratch.output, self.batched_output.len());
         if output.len() <= MAX_BATCHED_OUTPUT_BYTES {
             self.batched_output.extend_from_slice(output);

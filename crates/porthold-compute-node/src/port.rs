@@ -172,13 +172,14 @@ impl ClientPort {
             connections,
         });
         let mut tasks = JoinSet::new();
+        let has_own_core = transport.workers().are_pinned();
         for (index, (runtime, arrivals)) in runtimes.iter().zip(receivers).enumerate() {
             let _context = runtime.enter();
             let (state, selector) = (state.clone(), Selector::new()?);
             // The loop yields after each time slice. Tokio's budget would make the commands that it
             // polls after the first 128 return early and be polled again.
             tasks.spawn(tokio::task::unconstrained(async move {
-                run_event_loop(&state, &state.loops[index], selector, arrivals).await;
+                run_event_loop(&state, &state.loops[index], selector, has_own_core, arrivals).await;
             }));
         }
         let mut endless_tasks = vec![

@@ -36,7 +36,7 @@ impl<'a> Session<'a> {
         scratch: &mut Scratch,
     ) -> Result<Admission> {
         self.state.handshake.require_access(Access::ReadOnly)?;
-        let Scratch { output, read_request: request, read_data } = scratch;
+        let Scratch { output, read_request: request, read_data, .. } = scratch;
         request.parse(arguments, self.port.compute.config().page_count)?;
         // An `AT` read usually continues a query, whose earlier steps a refusal would waste.
         if !matches!(request.position, Position::At(_)) {

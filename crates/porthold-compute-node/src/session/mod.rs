@@ -15,6 +15,7 @@
 
 mod commands;
 mod latest_reads;
+mod look_ahead;
 mod memory;
 
 use std::task::{Context, Poll};
@@ -30,6 +31,8 @@ use porthold_protocol::resp::{Arguments, RespBuffer};
 
 use self::commands::execute_read;
 use self::latest_reads::LatestRead;
+pub(crate) use self::look_ahead::LOOK_AHEAD_BYTES;
+use self::look_ahead::LookAhead;
 use self::memory::{COMMAND_OVERHEAD_BYTES, SessionMemory};
 use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
 use crate::commit_backlog::CommitBacklog;
@@ -54,6 +57,9 @@ pub(crate) struct Scratch {
     pub(crate) output: Vec<u8>,
     pub(crate) read_data: ReadData,
     read_request: ReadRequest,
+    look_ahead: LookAhead,
+    /// The tagged requests that the current turn has taken.
+    pub(crate) tagged_request_count: usize,
 }
 
 /// What became of a request.
@@ -179,6 +185,14 @@ impl<'a> Session<'a> {
         self.running_class == Class::Tagged
     }
 
+    /// Prepares for the requests in the first [`LOOK_AHEAD_BYTES`] of `input`.
+    #[inline]
+    pub(crate) fn look_ahead(&self, input: &[u8], scratch: &mut Scratch) {
+        if self.is_tagged() && self.is_authenticated() {
+            scratch.look_ahead.prefetch_reads(input, &self.port.compute);
+        }
+    }
+
     /// Records the `waiting_bytes` of input that a turn has left for the node to get to.
     #[inline]
     pub(crate) fn update_commit_backlog(&mut self, waiting_bytes: usize) {
@@ -293,6 +307,7 @@ impl<'a> Session<'a> {
         self.tag = None;
         if admission != Admission::Deferred {
             self.counters.increment(Counter::Commands);
+            scratch.tagged_request_count += usize::from(tag.is_some());
             if let Some(backlog) = &mut self.commit_backlog {
                 backlog.record_execution(request_bytes);
             }

@@ -192,3 +192,32 @@ async fn latest_reads_share_a_wait_but_keep_their_own_timeouts_and_arrival_times
         }
     }
 }
+
+#[tokio::test]
+async fn a_batch_of_packed_reads_answers_each_one_despite_invalid_neighbors() {
+    const READ_COUNT: u64 = 200;
+    let server = Server::start_primary().await;
+    let mut client = server.connect().await;
+    let lsn = Lsn(client.call("TXN.COMMIT a TIMEOUT 60000 WRITE 1 0 abc").await.into_integer());
+    let read = PackedRead { position: PackedPosition::At(lsn), timeout_ms: 60_000, token: Lsn(0) };
+    assert!(matches!(send_packed(&mut client, read, &[(1, 0, 3)]).await, Value::Bulk(_)));
+    let slices = [(1, 1, 2), (1, u32::MAX, u32::MAX), (u64::MAX, 0, 1)]
+        .map(|(page, offset, length)| PackedSlice { page: PageId(page), offset, length });
+    let mut requests = Vec::new();
+    for tag in 0..READ_COUNT {
+        requests.extend(format!("*5\r\n$3\r\nTAG\r\n$3\r\n{tag:03}\r\n").bytes());
+        read.encode_command([slices[tag as usize % 3]].into_iter(), &mut requests);
+    }
+    client.send_bytes(&requests).await;
+    for _ in 0..READ_COUNT {
+        match receive_tagged(&mut client).await {
+            (tag, Value::Bulk(bytes)) if tag % 3 == 0 => {
+                assert_eq!(PackedReply::decode(&bytes).unwrap().get_slice(0), (lsn, &b"bc"[..]));
+            }
+            (tag, reply) => {
+                assert_ne!(tag % 3, 0, "{reply:?}");
+                reply.expect_error("ERR page=");
+            }
+        }
+    }
+}
