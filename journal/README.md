@@ -58,6 +58,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 ## Clients and the network
 
 - [client-library](design/client-library.md): The Rust client, and `bench` through it.
+- [serving-path](design/serving-path.md): Packed reads, one batch in flight, and who pays for a wake-up.
 - [affinity](design/affinity.md): The owner function, and queries that go to their pages' owners.
 - [peer-reads](design/peer-reads.md): A miss asks the page's owner, and owned pages outlive local copies.
 - [handover](design/handover.md): The replicas' membership, and replacing them without cooling the fleet's cache.
