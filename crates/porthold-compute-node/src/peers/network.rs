@@ -44,13 +44,18 @@ impl AdminPorts {
 
 impl PeerNetwork for AdminPorts {
     fn find_owner(&self, page: PageId) -> Option<usize> {
-        let view = self.membership.get_view();
         // The primary is no member. Most pages that its commits miss are never queried.
-        view.list_members().iter().find(|member| member.is_local)?;
+        if !self.membership.has_peers() {
+            return None;
+        }
+        let view = self.membership.get_view();
         view.find_owner(page).filter(|owner| !owner.is_local).map(|owner| owner.index)
     }
 
     fn find_previous_owner(&self, page: PageId) -> Option<usize> {
+        if !self.membership.has_peers() {
+            return None;
+        }
         let view = self.membership.get_view();
         let previous_owner = view.find_previous_owner(page)?;
         view.find_owner(page).is_some_and(|owner| owner.is_local).then_some(previous_owner.index)

@@ -11,6 +11,8 @@ mod view;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
@@ -35,6 +37,8 @@ pub(crate) struct Membership {
     directory: Mutex<Directory>,
     /// Replaced under the lock of `directory`.
     view: ArcSwap<View>,
+    /// Whether `view` has this compute and another member.
+    has_peers: AtomicBool,
     /// Notifies of each change of `view` or of the known computes.
     changes: watch::Sender<()>,
     /// Notifies with the index of each compute that connects to this one.
@@ -53,6 +57,7 @@ impl Membership {
             transport: context.transport.clone_without_redirects(),
             directory: Mutex::new(Directory::new(&context.cluster.nodes, &context.node)),
             view: ArcSwap::default(),
+            has_peers: AtomicBool::new(false),
             changes: watch::Sender::default(),
             new_watchers: tokio::sync::broadcast::Sender::new(NEW_WATCHER_QUEUE_LENGTH),
             hot_lists: HotLists::default(),
@@ -63,6 +68,12 @@ impl Membership {
     #[inline]
     pub(crate) fn get_view(&self) -> Guard<Arc<View>> {
         self.view.load()
+    }
+
+    /// Returns whether this compute is one of several members. Unlike [`Self::get_view`], it costs no fence.
+    #[inline]
+    pub(crate) fn has_peers(&self) -> bool {
+        self.has_peers.load(Relaxed)
     }
 
     /// Returns a receiver that is notified after each change of the view or of the known computes.
@@ -121,7 +132,10 @@ impl Membership {
     }
 
     fn publish_view(&self, directory: &Directory) {
-        self.view.store(Arc::new(View::new(directory.list_members())));
+        let members = directory.list_members();
+        let has_peers = members.len() > 1 && members.iter().any(|member| member.is_local);
+        self.view.store(Arc::new(View::new(members)));
+        self.has_peers.store(has_peers, Relaxed);
         self.changes.send_replace(());
     }
 
