@@ -17,9 +17,9 @@ mod shared_table_tests;
 mod shared_value;
 
 pub(crate) use atomic_copy::fence_bypassing_stores;
+pub use porthold_core::prefetch_line;
 pub use prefaulted_array::PrefaultedArray;
 pub(crate) use prefaulted_array::SequentialPrefaulter;
-pub use region::prefetch_line;
 pub(crate) use region::{Atomics, HUGE_PAGE_BYTES, Region};
 pub(crate) use shared_table::{SharedTable, allocate_range};
 pub(crate) use shared_value::{MappedValue, create_sealed_file, reopen_read_only};

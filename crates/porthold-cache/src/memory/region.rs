@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
+use porthold_core::prefetch_line;
 use rustix::fs::FallocateFlags;
 use rustix::mm::{MapFlags, ProtFlags};
 
@@ -277,16 +278,4 @@ impl Region {
     pub(crate) fn prefetch(&self, offset: usize) {
         prefetch_line(self.map.as_ptr().wrapping_add(self.start).wrapping_add(offset));
     }
-}
-
-/// Starts loading the cache line at `address`, on processors with a stable intrinsic for it.
-#[inline(always)]
-pub fn prefetch_line<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch has no observable effect, whatever the address, and x86-64 includes SSE.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use porthold_core::{Error, LogPosition, PageId, Result};
+use porthold_core::{Error, LogPosition, PageId, Result, prefetch_line_for_write};
 use smallvec::SmallVec;
 
 use super::prefault::Prefaulter;
@@ -425,8 +425,14 @@ impl FramePool {
         let table = &**self.writer.table();
         let victim_count = self.count_victims() as usize;
         // Some have been read again, and are only refiled.
-        let candidates = self.policy.predict_victims().take(2 * victim_count);
-        candidates.for_each(|frame| table.prefetch_usage(frame));
+        let candidates: SmallVec<[_; 2 * MAX_VICTIM_COUNT as usize]> =
+            self.policy.predict_victims().take(2 * victim_count).collect();
+        candidates.iter().for_each(|&frame| table.prefetch_usage(frame));
+        for &frame in candidates.iter().take(victim_count) {
+            let page = table.get_page(frame);
+            table.prefetch_bucket(page);
+            prefetch_line_for_write(self.policy.locate_ghost(page));
+        }
         let victims: SmallVec<[_; MAX_VICTIM_COUNT as usize]> =
             (0..victim_count).map_while(|_| self.policy.evict(table)).collect();
         table.prefetch_headers(victims.iter().map(|&frame| table.get_page(frame)));
