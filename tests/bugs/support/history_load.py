@@ -107,6 +107,15 @@ PROFILES = {
         fault_interval=0.3,
         cache_size="1MiB",
     ),
+    # A peer is asked only if it is nearer than the page service.
+    "peers": dict(
+        replica_count=6,
+        cache_size="6MiB",
+        faults=COMPUTE_FAULTS * 2 + LINK_FAULTS + ["lag pages", "lag replica", "terminate replica"] * 5,
+        fault_interval=0.5,
+        discard_rate=0.04,
+        options=("--fill-seed", 3, "--fetch-delay", "3ms..8ms"),
+    ),
     "log": dict(
         faults=LOG_FAULTS + ["kill primary", "promote replica", "wipe page", "cut leader follower"],
         fault_interval=0.5,
