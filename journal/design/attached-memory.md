@@ -31,3 +31,17 @@ and the next process would double the machine's use of memory.
 
 Rust allows only relaxed loads of read-only memory, so the readers' acquire loads became a load and a fence. The test that weakens each ordering then found a fence after the freshness
 to be redundant, and it was removed. It also found that a bounds check on links, which another owner's garbage requires, had hidden the one failure that showed the links' ordering. Tests now assert it.
+
+## A reader's memory
+
+The goal is under 8 MB of private memory and page tables for each of 512 processes, on a full cache of 48 GB. These runs had `shmem_enabled=never`.
+
+| Program | Private, kB | Page tables, kB |
+|---|---|---|
+| `reader_memory DIR primary 5859375 512`, which reads every 101st page | 344 | 296 |
+| A C program with 92,000 random reads in each process, 0.6% of them misses | 216 | 564 |
+| The same after a warm restart of the node | 216 | 684 |
+
+Each is the largest process of one run. With 4 kB pages, a process that touched the whole cache would need 94 MB.
+
+A hit inside the node now follows one more pointer to the control block. The function that `experiments/hit-path` times has 210 instructions, against 206 in 0.4.0.
