@@ -14,17 +14,13 @@ use super::state::get_generation;
 const BLOCK_BYTES: usize = 64;
 /// The generator of CRC-64/NVME, without its highest term. As in a CRC, bit 63 is the constant term.
 const POLYNOMIAL: u64 = 0x9A6C_9329_AC4B_C9B5;
+const ONE: u64 = 1 << 63;
 /// The factor by which `index` further blocks multiply a difference between two CRCs.
 const BLOCK_FACTORS: [u64; 128] = {
-    let mut factors = [1 << 63; 128];
+    let mut factors = [ONE; 128];
     let mut index = 1;
     while index < factors.len() {
-        factors[index] = factors[index - 1];
-        let mut bit_count = 0;
-        while bit_count < 8 * BLOCK_BYTES {
-            factors[index] = multiply_by_x(factors[index]);
-            bit_count += 1;
-        }
+        factors[index] = multiply_by_power(factors[index - 1], 8 * BLOCK_BYTES);
         index += 1;
     }
     factors
@@ -32,6 +28,14 @@ const BLOCK_FACTORS: [u64; 128] = {
 
 const fn multiply_by_x(value: u64) -> u64 {
     value >> 1 ^ POLYNOMIAL & (value & 1).wrapping_neg()
+}
+
+const fn multiply_by_power(mut value: u64, mut exponent: usize) -> u64 {
+    while exponent > 0 {
+        value = multiply_by_x(value);
+        exponent -= 1;
+    }
+    value
 }
 
 /// Multiplies two polynomials modulo the generator. `crc_fast::checksum_combine` takes microseconds.
@@ -46,7 +50,60 @@ fn multiply_polynomials(first: u64, mut second: u64) -> u64 {
 
 /// Computes the CRC of a whole image.
 pub(super) fn hash_image(image: &[u8]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if !is_x86_feature_detected!("avx512vl")
+        && let Some(crc) = avx2::try_hash_image(image)
+    {
+        return crc;
+    }
     crc64_nvme(image)
+}
+
+/// `crc-fast` multiplies 128 or 512 bits at a time. Zen 3 has only 256, at twice the rate of 128.
+#[cfg(target_arch = "x86_64")]
+mod avx2 {
+    use std::arch::x86_64::{
+        __m256i, _mm256_clmulepi64_epi128, _mm256_set_epi64x, _mm256_xor_si256,
+    };
+
+    use super::{ONE, crc64_nvme, multiply_by_power};
+
+    const CHUNK_BYTES: usize = size_of::<[__m256i; 4]>();
+    /// They move the halves of a 128-bit lane forward by one chunk. The instruction adds a factor x.
+    const LOW_FACTOR: i64 = multiply_by_power(ONE, 8 * CHUNK_BYTES + 63) as i64;
+    const HIGH_FACTOR: i64 = multiply_by_power(ONE, 8 * CHUNK_BYTES - 1) as i64;
+
+    /// Returns `None` if the processor lacks the instructions, or `image` is not whole chunks.
+    #[allow(unsafe_code)]
+    pub(super) fn try_hash_image(image: &[u8]) -> Option<u64> {
+        let ([first, rest @ ..], []) = image.as_chunks() else { return None };
+        if !is_x86_feature_detected!("avx2") || !is_x86_feature_detected!("vpclmulqdq") {
+            return None;
+        }
+        // SAFETY: the processor has both features.
+        let remainder = unsafe { fold_chunks(first, rest) };
+        Some(crc64_nvme(bytemuck::bytes_of(&remainder)))
+    }
+
+    /// Returns one chunk with the same CRC as all of them.
+    #[target_feature(enable = "avx2,vpclmulqdq")]
+    fn fold_chunks(first: &[u8; CHUNK_BYTES], rest: &[[u8; CHUNK_BYTES]]) -> [__m256i; 4] {
+        let factors = _mm256_set_epi64x(HIGH_FACTOR, LOW_FACTOR, HIGH_FACTOR, LOW_FACTOR);
+        // The CRC inverts the first 64 bits of its input.
+        let inversion = _mm256_set_epi64x(0, 0, 0, -1);
+        let mut sums: [__m256i; 4] = bytemuck::pod_read_unaligned(first);
+        sums[0] = _mm256_xor_si256(sums[0], inversion);
+        for chunk in rest {
+            let values: [__m256i; 4] = bytemuck::pod_read_unaligned(chunk);
+            for (sum, value) in sums.iter_mut().zip(values) {
+                let low = _mm256_clmulepi64_epi128::<0x00>(*sum, factors);
+                let high = _mm256_clmulepi64_epi128::<0x11>(*sum, factors);
+                *sum = _mm256_xor_si256(_mm256_xor_si256(low, high), value);
+            }
+        }
+        sums[0] = _mm256_xor_si256(sums[0], inversion);
+        sums
+    }
 }
 
 /// Follows the [`hash_image`] of an image that is changed one range at a time.
@@ -102,6 +159,20 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+
+    #[cfg(target_arch = "x86_64")]
+    #[test]
+    fn folding_with_avx2_gives_the_crc_of_the_library() {
+        let words = (0..2048).map(|index| xxh3_64_with_seed(&[], index));
+        let bytes = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+        let is_supported =
+            is_x86_feature_detected!("avx2") && is_x86_feature_detected!("vpclmulqdq");
+        for length in [64, 128, 192, 256, 8192] {
+            let image = &bytes[1..][..length];
+            let expected = (is_supported && length % 128 == 0).then(|| crc64_nvme(image));
+            assert_eq!(avx2::try_hash_image(image), expected, "length={length}");
+        }
+    }
 
     #[test]
     fn two_flipped_bits_do_not_cancel() {
