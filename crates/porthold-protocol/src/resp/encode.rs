@@ -62,6 +62,16 @@ impl RespBuffer for Vec<u8> {
         match number {
             0..10 => self.extend_from_slice(&[marker, get_digit(1), b'\r', b'\n']),
             10..100 => self.extend_from_slice(&[marker, get_digit(10), get_digit(1), b'\r', b'\n']),
+            100..1000 => {
+                self.extend_from_slice(&[
+                    marker,
+                    get_digit(100),
+                    get_digit(10),
+                    get_digit(1),
+                    b'\r',
+                    b'\n',
+                ]);
+            }
             _ => self.put_line(marker, itoa::Buffer::new().format(number)),
         }
     }
