@@ -49,7 +49,7 @@ The series with 8 threads lost 1 to 4 cores to its host, and separated nothing. 
 
 | Change | Gain by itself |
 |---|---|
-| [A CRC-64 checks frames](frame-checksum.md) | 0.6 us of the replica with AVX-512, in the prototype. `crc-fast` has no AVX2 path, so Zen 3 gains less, which was not measured |
+| [A CRC-64 checks frames](frame-checksum.md) | 0.6 us of the replica with AVX-512, in the prototype. |
 | `PAGE.READ PACKED` | Parsing and encoding fell from 8.3% of the replica's samples to about 3%, on Intel |
 | One timer for each link's deadlines | The timer of each step was 4% of the load generator's samples |
 | These three together | 185,000 to 200,000 became 216,000, and 17.9 to 19.5 us became 16.9 |
@@ -64,6 +64,17 @@ Batches reach 16 requests only when the node takes long to answer them, so neith
 A client never spins for a remote node, whose writes do not wake it. `max_batch_delay=0` turns off both holding and spinning.
 
 [tagged-requests.md](tagged-requests.md) rejected a binary protocol for saving 1 us of 26. The packed read saves about as much of 15, at both ends, and is one argument of an existing command.
+
+## Moderate load: not solved
+
+Where nothing batches, each step costs the replica a wake-up, a receive and a send. At 15,000 queries/s on a busy Intel machine, 52% of its samples were in the kernel: 24 points in
+sends, 14 in `epoll_wait` and 11 in receives. The loop's own epoll instance was about 4 of those. So cheaper code cannot halve the cost, and only fewer packets and wake-ups can.
+
+| Option | Result |
+|---|---|
+| Holding a batch behind an unanswered one at every rate | Not built. A batch of misses has no prompt reply, so a chain of dependent misses would wait 250 us at each step |
+| One worker instead of four, for six clients | 46 and 49 us a query against 67 and 67, for 0.06 ms more at p50 |
+| Packing light connections onto one worker | Not built. The row above bounds its gain at 30%, and a fleet on one machine has only two workers a replica. A busy multiplexed connection is never idle, so it could not be moved back in a burst |
 
 ## 9cab7178 against 0.4.0
 
