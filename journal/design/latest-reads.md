@@ -86,3 +86,6 @@ on 4 cores of a quiet 32-vCPU AMD EPYC machine. Thousands of reads a second, in 
 
 The rate doubled, and the median is 0.85 of Valkey's, so that goal is missed. A batch takes 0.6 ms, of which the three round trips (client, leader, follower) are about 0.33.
 The replica has a third of its time left. What remains to try is a request that leaves before the event loop's time slice ends, and records in the reply.
+
+After these runs the leader was changed to ask one follower, and the other only after 1 ms. In the main job a log node has one worker, which appends keep busy. In one pair of overloaded runs on a busy machine,
+that worker took 0.37 core instead of 0.46 on the leader, and 0.19 to 0.22 instead of 0.24 to 0.27 on the followers, at about 112,000 queries/s. The gain in latency was not measured.

@@ -85,3 +85,33 @@ The scenario used to run 50,000 queries/s through `resp`, and killed only one of
 |---|---|---|---|---|
 | fa517c0 | 8.0 ms | 9.1 ms, a follower paused | 48 ms | 0.16 |
 | With the changes above, another seed | 9.5 ms | 18.5 ms, the page node resumed | 31 ms | 0.27 |
+
+## Fleets on one machine
+
+Workloads with 4 to 12 replicas on one machine had put 1 to 10% of their queries over 10 ms. I wrote two traces in which no query has two dependent misses, so that each late one is the system's.
+I suspected replay, which [turned out to be cheap](replay-and-freshness.md), and the batching of relays. These runs measured 6 s on a quiet 32-vCPU AMD EPYC machine, with the code of 7d263437 and a new seed each.
+
+| Scenario | Interface | Query p99, ms | Over 10 ms, % | Load threads; their cores | Their lateness p99, ms | All cores used |
+|---|---|---|---|---|---|---|
+| `fleet-read-after-commit`, 12 replicas | `client` | 8.0, 6.3 | 0.4, 0.005 | 4; 3.7 | 0.8, 0.4 | 16 |
+| | `resp` | 73, 127 | 10, 13 | 5; 4.4 | 14, 28 | 18 |
+| The same, with no signal of demand | `resp` | 64 | 4 | 5; 4.2 | 28 | 17 |
+| `fleet-dashboards`, 6 replicas | `client` | 8.9, 10.6 | 0.4, 1.7 | 4; 3.9 | 0.4, 0.8 | 20 |
+| | `resp` | 19, 23, 26 | 15, 19, 21 | 10; 6.7 | 2.7 to 3.7 | 24 |
+
+The worse `client` run of `fleet-dashboards` lost 1.5 cores to its host. Through `resp` there are two causes:
+
+- **The load generator.** A command to one of twelve replicas nearly always wakes it, and costs a load thread 40 us. The default allowed for that only in the first four threads. It now allows one such thread for each replica,
+  which gives this trace 8. That was run only on a busy machine: p99 was 6.4 ms once, and 39 and 128 ms in two runs in which other programs took the cores. So the fix is not confirmed.
+- **The machine.** `fleet-dashboards` makes 230,000 round trips a second. Through `resp` each is a write and a wake-up at both ends, and the run takes 24 of 32 virtual CPUs. Nothing was changed for that, and the scenario uses `client`.
+
+Three of the four `client` runs had one to three seconds with 500 to 1,700 late queries, beside a higher commit p99. I did not find their cause. A run on another machine had none.
+
+The three single workloads were run only on a busy 32-core Intel machine, for 5.5 s with default threads and three seeds, at 380b2ecb:
+
+| Scenario | Figure | `resp` | `client` |
+|---|---|---|---|
+| `dependent-misses` | Each step's cost at p50, us | 420, 242, 104 | 127, 99, 85 |
+| | At p99 | 968, 1,087, 118 | 198, 131, 91 |
+| `read-after-commit` | Query p99, ms | 7.3, 7.2 (not valid), 8.3 | 5.5, 5.5, 10.0 |
+| `commit-bursts` | Commit p99, ms, with no failure | 7.0, 11.9, 10.2 | 6.2, 8.4, 6.1 |
