@@ -12,8 +12,12 @@ need page tables for 48 GB. A reader must never harm the cache or another reader
 changes again, so its readers keep a consistent visible LSN, epoch and undo ring with no recovery. In the shared file they would have needed clearing at each start, and
 reserved space against `SIGBUS`. The cost is that an idle reader keeps a dead node's index allocated, about 1% of the cache's size, until its next request.
 
-**One word names the frames' owner.** A new process stores a random id before it touches anything, and a reader compares it after each copy, before it follows an undo position.
-A counter was rejected: emptying the file would reset it. Until then a dead node's frames stay exact, so `AT` reads continue through an outage.
+**The kernel tells readers that the owner has died.** An idle thread holds a robust futex in the control block. The kernel marks it before the process loses its lock on the
+shared file, and a reader checks it before and after each copy, and before it follows an undo position. So the owner's restart needs no step in the successor.
+
+The first design (`e664820f`) had a random id in the shared file, which each new process replaced. It let `AT` reads continue through an outage, since a dead node's frames stay exact.
+That assumed that only a node writes the file. The `corrupt-cache` fault damages or truncates it while the node is down, and a restarted node finds that by its checksums, which
+readers do not verify. They would have returned the damaged bytes, or died of `SIGBUS`. Exact answers come first, so reads now wait for the restart.
 
 **Holes, not truncation.** A reader that was stopped inside a copy resumes on zeros, and fails the owner check or the sequence check. Waiting for readers to leave before a shrink
 was rejected, because a stopped reader would delay the node and each read would need a store. The cost is that such a reader faults in a few pages of the hole.

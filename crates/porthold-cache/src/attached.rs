@@ -1,8 +1,8 @@
 //! Reading a cache from another process (invariant 18).
 //!
 //! An attached reader copies frames as the owner's threads do, from mappings that it cannot write. It
-//! takes no lock and holds no pin, so the owner never waits for it and keeps no state for it. The frames
-//! of a dead owner stay exact until the next one changes the owner's id, which each copy checks.
+//! takes no lock and holds no pin, so the owner never waits for it and keeps no state for it. Before and
+//! after each copy it checks that the owner is alive, since anything may then happen to the frames.
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
@@ -14,11 +14,9 @@ use porthold_core::{LogPosition, Lsn, PageId};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::cache::Cache;
-use crate::frames::{FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder};
-use crate::memory::MappedValue;
+use crate::frames::{ControlBlock, FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder};
 use crate::pool::map_reader_files;
 use crate::read_options::Slice;
-use crate::sync::AtomicU64;
 
 /// Returns the nanoseconds of a clock that all processes share, and that runs during a suspend.
 #[inline]
@@ -61,11 +59,7 @@ impl Cache {
 /// Another process's cache. No method makes a system call, waits or panics, whatever that process does
 /// meanwhile. A forked child may use its parent's.
 pub struct AttachedCache {
-    table: Arc<FrameTable>,
-    /// In the shared file: the id of the process that may write the frames.
-    pub(crate) owner_id: MappedValue<AtomicU64>,
-    /// That of the process whose index `table` has.
-    expected_owner_id: u64,
+    pub(crate) table: Arc<FrameTable>,
 }
 
 impl UsageRecorder for &AttachedCache {
@@ -76,7 +70,7 @@ impl UsageRecorder for &AttachedCache {
 
     #[inline(always)]
     fn is_owner_unchanged(self) -> bool {
-        !self.is_replaced()
+        !self.has_owner_exited()
     }
 }
 
@@ -87,23 +81,18 @@ impl AttachedCache {
     ///
     /// If the cache is of a build with another layout, or the address space is exhausted.
     pub fn map(descriptors: Vec<OwnedFd>) -> io::Result<Self> {
-        let (table, owner_id) = map_reader_files(descriptors)?;
-        Ok(Self::new(Arc::new(table), owner_id))
+        Ok(Self { table: Arc::new(map_reader_files(descriptors)?) })
     }
 
-    pub(crate) fn new(table: Arc<FrameTable>, owner_id: MappedValue<AtomicU64>) -> Self {
-        Self { expected_owner_id: table.control.header.owner_id.get(), table, owner_id }
-    }
-
-    /// Returns whether both have the frames of one process.
+    /// Returns whether both map one cache.
     pub fn is_same_cache(&self, other: &Self) -> bool {
-        self.expected_owner_id != 0 && self.expected_owner_id == other.expected_owner_id
+        self.table.control.header.cache_id.get() == other.table.control.header.cache_id.get()
     }
 
-    /// Returns whether another process has taken over the frames. Every read then misses.
+    /// Returns whether the owner has died, or dropped its cache. Every read then misses.
     #[inline(always)]
-    pub fn is_replaced(&self) -> bool {
-        self.owner_id.get() != self.expected_owner_id
+    pub fn has_owner_exited(&self) -> bool {
+        self.table.control.owner_futex.get() & ControlBlock::FUTEX_OWNER_DIED != 0
     }
 
     /// Returns the visible LSN and its epoch. Returns `None` while the epoch changes, or if the owner
@@ -119,7 +108,9 @@ impl AttachedCache {
         let control = &self.table.control;
         // The first fence in `get_position` orders this load before that of the LSN.
         let fresh_until_ns = control.fresh_until_ns.get();
-        control.is_stopped.get() == 0 && !self.is_replaced() && read_boot_clock() < fresh_until_ns
+        control.is_stopped.get() == 0
+            && !self.has_owner_exited()
+            && read_boot_clock() < fresh_until_ns
     }
 
     /// Returns whether no restore up to the last position that was read has dropped `token`.
@@ -151,8 +142,8 @@ impl AttachedCache {
     ) -> Option<Lsn> {
         let table = &*self.table;
         let is_inside_page = offset.saturating_add(output.len()) <= table.page_size();
-        // The index of a dead owner may lead to frames that its successor has freed.
-        if !is_inside_page || !self.is_readable(lsn) || self.is_replaced() {
+        // Touching the file of a dead owner could raise `SIGBUS`.
+        if !is_inside_page || !self.is_readable(lsn) || self.has_owner_exited() {
             return None;
         }
         let record_lsn = FrameReader::new(table, self).read(page, lsn, offset, output)?;
@@ -166,14 +157,14 @@ impl AttachedCache {
     /// Starts loading what reads of up to about 16 `slices` need, so that their memory accesses overlap.
     #[inline(always)]
     pub fn prefetch_slices(&self, slices: impl Iterator<Item = Slice> + Clone) {
-        if !self.is_replaced() {
+        if !self.has_owner_exited() {
             self.table.prefetch_slices(slices);
         }
     }
 
     /// Returns whether the newest version of `page` is probably cached. It does not count as a read.
     pub fn contains_page(&self, page: PageId) -> bool {
-        !self.is_replaced() && self.table.has_current_frame(page)
+        !self.has_owner_exited() && self.table.has_current_frame(page)
     }
 }
 

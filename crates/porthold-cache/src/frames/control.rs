@@ -20,8 +20,8 @@ pub(crate) struct ControlHeader {
     pub(crate) layout_version: AtomicU64,
     pub(crate) page_size: AtomicU64,
     pub(crate) max_frame_count: AtomicU64,
-    /// What this process has stored in the shared file, or 0.
-    pub(crate) owner_id: AtomicU64,
+    /// Random, and different for each cache.
+    pub(crate) cache_id: AtomicU64,
 }
 
 /// Only the cache's owner writes these. The block has a fixed layout and no pointer, so that it can be
@@ -45,6 +45,8 @@ pub(crate) struct ControlBlock {
     pub(crate) sample_mask: AtomicU64,
     /// The state of a current frame. Changing it makes every resident frame stale at once.
     pub(crate) generation: AtomicU32,
+    /// A robust futex, which gets [`Self::FUTEX_OWNER_DIED`] when the owner exits.
+    pub(crate) owner_futex: AtomicU32,
     /// A copy of the pool's limit.
     pub(crate) frame_limit: AtomicU32,
     /// A copy of the eviction policy's tick.
@@ -65,6 +67,9 @@ unsafe impl Atomics for ControlBlock {}
 const _: () = assert!(std::mem::offset_of!(ControlBlock, visible_lsn) == 128);
 
 impl ControlBlock {
+    /// The bit that the kernel sets in a robust futex whose holder has died.
+    pub(crate) const FUTEX_OWNER_DIED: u32 = 1 << 30;
+
     /// Initializes a block of zeros.
     pub(super) fn initialize(&self) {
         self.undo.initialize();

@@ -14,9 +14,8 @@ use porthold_memory::{MemoryLog, MemoryPages};
 use super::FrameId;
 use super::test_pages::{FillRedo, PAGE_SIZE, compute_byte, install_page};
 use super::undo::CHECKPOINT_INTERVAL;
-use crate::memory::{MappedValue, Region};
 use crate::model_checking::{LoomScope, Site, VISITED_SITES, WEAKENED_SITE};
-use crate::pool::replace_owner;
+use crate::pool::record_owner_exit;
 use crate::sync::AtomicU64;
 use crate::{AttachedCache, Cache, CacheConfig, CacheServices, CacheWriter};
 
@@ -117,8 +116,7 @@ const OLD_VERSION: Scenario = Scenario {
 fn attach_reader(writer: &mut CacheWriter) {
     resize_undo(writer, 1 << 10);
     writer.set_lineage(Lineage::from_iter([EPOCHS[0]]));
-    let owner_id = MappedValue::new(Region::reserve(size_of::<u64>()).unwrap());
-    let reader = AttachedCache::new(writer.cache().0.context.frames.clone(), owner_id);
+    let reader = AttachedCache { table: writer.cache().0.context.frames.clone() };
     ATTACHED.set(Some(Rc::new(reader)));
 }
 
@@ -169,7 +167,7 @@ const SCENARIOS: [Scenario; 15] = [
     Scenario {
         name: "attached copy beside a new owner that repeats the frame's sequence number",
         write: |writer| {
-            replace_owner(&get_attached_reader().owner_id, 1);
+            record_owner_exit(&writer.cache().0.context.frames.control);
             let pool = &mut writer.cache().0.state.lock().pool;
             let table = pool.table().clone();
             let version = table.get_header(FrameId(0)).load_version();
@@ -183,7 +181,7 @@ const SCENARIOS: [Scenario; 15] = [
     Scenario {
         name: "attached copy beside a new owner that empties the file",
         write: |writer| {
-            replace_owner(&get_attached_reader().owner_id, 1);
+            record_owner_exit(&writer.cache().0.context.frames.control);
             let images = &writer.cache().0.context.frames.images;
             images.as_atomics::<AtomicU64>()[SLICE.start / 8].set(0);
         },

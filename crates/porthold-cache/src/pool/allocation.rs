@@ -7,6 +7,7 @@ use std::sync::Arc;
 use porthold_core::{Error, LogPosition, PageId, Result, prefetch_line_for_write};
 use smallvec::SmallVec;
 
+use super::liveness::LivenessGuard;
 use super::prefault::Prefaulter;
 use super::reader_files::ReaderFiles;
 use super::shared_file::{FrameLayout, MAX_FRAME_COUNT, Marker, SharedFile, count_max_frames};
@@ -53,6 +54,8 @@ pub(crate) struct FramePool {
     eviction_count: u64,
     prefaulter: Prefaulter,
     pub(super) corrupt_count: u64,
+    /// Declared before `file`, so that it is dropped before the lock on that is released.
+    _liveness: Option<LivenessGuard>,
     file: Option<SharedFile>,
     pub(crate) reader_files: Option<Arc<ReaderFiles>>,
     /// The frames below this have space in `file`.
@@ -119,6 +122,10 @@ impl FramePool {
                 Error::Invalid(format!("cannot map {max_frame_count} frames: {error}"))
             })?;
         let writer = FrameWriter::new(table, file.as_ref().map(|file| file.seed));
+        let liveness = reader_files.as_ref().map(|_| LivenessGuard::start(writer.table().clone()));
+        let liveness = liveness.transpose().map_err(|error| {
+            Error::Unavailable(format!("cannot start the thread that readers watch: {error}"))
+        })?;
         let inherited_count = saved_marker.map_or(0, |marker| marker.frame_count);
         let mut pool = Self {
             writer,
@@ -135,6 +142,7 @@ impl FramePool {
             eviction_count: 0,
             prefaulter: Prefaulter::new(inherited_count as usize * page_size, config.preallocate),
             corrupt_count: 0,
+            _liveness: liveness,
             file,
             reader_files,
             backed_count: 0,

@@ -11,6 +11,7 @@
 mod allocation;
 #[cfg(test)]
 mod allocation_tests;
+mod liveness;
 mod prefault;
 mod reader_files;
 mod revalidation;
@@ -19,6 +20,6 @@ mod stale_generation;
 mod versions;
 
 pub(crate) use allocation::FramePool;
-pub(crate) use reader_files::{ReaderFiles, map_reader_files};
 #[cfg(test)]
-pub(crate) use shared_file::replace_owner;
+pub(crate) use liveness::record_owner_exit;
+pub(crate) use reader_files::{ReaderFiles, map_reader_files};

@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | Index | Read | The control block, the hash buckets and the undo ring | One process, after which it never changes |
 //! | Hints | Write | The sample of reads, and one usage hint for each frame | One process |
-//! | The [shared file](super::shared_file) | Read | The owner's id, the frame headers and the images | Across restarts |
+//! | The [shared file](super::shared_file) | Read | The frame headers and the images | Across restarts |
 //!
 //! A cache in private memory shares only its control block, so all of its readers' reads miss. Its
 //! frames could be in an anonymous file too, but an idle reader would then keep the whole cache of a
@@ -15,13 +15,14 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
-use super::shared_file::{FrameLayout, OWNER_OFFSET, SharedFile};
+use rustix::rand::{GetRandomFlags, getrandom};
+
+use super::shared_file::{FrameLayout, SharedFile};
 use crate::frames::{
     BUCKETS_PER_FRAME, ControlBlock, FrameRegions, FrameTable, RING_BYTES, UsageHints,
 };
 use crate::memory::{HUGE_PAGE_BYTES, MappedValue, Region, create_sealed_file, reopen_read_only};
 use crate::sampling::SampleSlots;
-use crate::sync::AtomicU64;
 
 /// Raise it with each change to what a reader maps.
 const LAYOUT_VERSION: u64 = 1;
@@ -79,7 +80,9 @@ impl ReaderFiles {
         header.layout_version.set(LAYOUT_VERSION);
         header.page_size.set(layout.page_size as u64);
         header.max_frame_count.set(layout.max_frame_count as u64);
-        header.owner_id.set(shared_file.map_or(0, SharedFile::owner_id));
+        let mut random_bytes = [0; size_of::<u64>()];
+        getrandom(&mut random_bytes, GetRandomFlags::empty())?;
+        header.cache_id.set(u64::from_ne_bytes(random_bytes));
         Ok((Self(files), table))
     }
 
@@ -88,11 +91,8 @@ impl ReaderFiles {
     }
 }
 
-/// Maps the `descriptors` of another process's [`ReaderFiles`]. Returns its table,
-/// and the word that holds the id of the frames' present owner.
-pub(crate) fn map_reader_files(
-    descriptors: Vec<OwnedFd>,
-) -> io::Result<(FrameTable, MappedValue<AtomicU64>)> {
+/// Maps the `descriptors` of another process's [`ReaderFiles`], and returns its table.
+pub(crate) fn map_reader_files(descriptors: Vec<OwnedFd>) -> io::Result<FrameTable> {
     let files = Vec::from_iter(descriptors.into_iter().map(|it| Arc::new(File::from(it))));
     let [index, hints, shared_file @ ..] = &files[..] else {
         return Err(io::Error::other(format!("descriptor_count={} is below 2", files.len())));
@@ -113,8 +113,7 @@ pub(crate) fn map_reader_files(
         let mut regions = FrameRegions::reserve(page_size, 0)?;
         regions.control = map_control()?;
         regions.buckets = Region::reserve(lengths.bucket_bytes)?;
-        let owner_id = MappedValue::new(Region::reserve(size_of::<u64>())?);
-        return Ok((FrameTable::from_regions(page_size, regions), owner_id));
+        return Ok(FrameTable::from_regions(page_size, regions));
     };
     let [headers, images] = layout.locate_arrays();
     let regions = FrameRegions {
@@ -125,6 +124,5 @@ pub(crate) fn map_reader_files(
         undo_ring: Region::map_read_only(index, lengths.get_undo_offset(), RING_BYTES)?,
         hints: Some(lengths.map_hints(hints)?),
     };
-    let owner_id = Region::map_read_only(shared_file, OWNER_OFFSET, size_of::<u64>())?;
-    Ok((FrameTable::from_regions(page_size, regions), MappedValue::new(owner_id)))
+    Ok(FrameTable::from_regions(page_size, regions))
 }

@@ -3,15 +3,14 @@
 //! | Offset | Contents |
 //! |---|---|
 //! | 0 | `FileFormat` header, then a hash of the layout and the boot id |
-//! | 1 MiB | The id of the process that owns the frames |
 //! | 2 MiB | Two copies of the [`Marker`], each with a checksum |
 //! | 4 MiB | Frame headers, then images, each sized for the machine's memory and sparse |
 //! | After the images | [`SharedTable`]s, if the file system has room for them |
 //!
 //! Nothing is synced. Within one boot the file holds every store that the dead process made.
 //!
-//! Attached readers of an earlier process may still map the file. So a process stores its id before it
-//! changes anything else, and frees space by punching holes, since truncation would raise `SIGBUS` in them.
+//! An attached reader of an earlier process may have been stopped inside a copy. So space is freed by
+//! punching holes, since truncation would raise `SIGBUS` in that reader.
 
 use std::fs::File;
 use std::io;
@@ -22,19 +21,17 @@ use std::sync::atomic::Ordering::Release;
 
 use porthold_core::{EpochId, FileFormat, LogPosition, Lsn};
 use rustix::fs::{FallocateFlags, OFlags};
-use rustix::rand::{GetRandomFlags, getrandom};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::config::{CacheConfig, INITIAL_MEMORY_BYTES, SharedMemoryConfig};
 use crate::frames::state::MAX_SAVED_GENERATION;
 use crate::frames::{FrameHeader, FrameRegions};
 use crate::memory::{HUGE_PAGE_BYTES, Region, SharedTable, allocate_range, reopen_read_only};
-use crate::sync::{AtomicU64, fence};
+use crate::sync::AtomicU64;
 
 /// A file of another version is emptied. Version 1 had no proof of its history, and versions 2
 /// to 4 other checksums.
 const FORMAT: FileFormat = FileFormat { magic: *b"PHCACHE\0", version: 5 };
-pub(super) const OWNER_OFFSET: u64 = 1 << 20;
 const MARKER_OFFSET: u64 = HUGE_PAGE_BYTES as u64;
 const MARKER_BYTES: usize = 64 << 10;
 const HEADERS_OFFSET: u64 = 2 * MARKER_OFFSET;
@@ -90,7 +87,6 @@ pub(super) struct SharedFile {
     _lock: File,
     markers: Region,
     layout: FrameLayout,
-    owner_id: u64,
     /// Seeds every checksum, so that data from another database, layout or boot fails it.
     pub(super) seed: u64,
 }
@@ -104,27 +100,6 @@ pub(super) fn count_max_frames(page_size: usize) -> usize {
 fn count_available_bytes(file: &File) -> io::Result<u64> {
     let space = rustix::fs::fstatvfs(file)?;
     Ok(space.f_bavail * space.f_frsize + file.metadata()?.blocks() * 512)
-}
-
-/// Makes the readers of any earlier owner reject every copy that overlaps a later write.
-pub(crate) fn replace_owner(owner: &AtomicU64, owner_id: u64) {
-    owner.set(owner_id);
-    fence(Release);
-}
-
-/// Stores a new random id in `file`, and returns it. It is never 0, which a hole reads as.
-fn take_ownership(file: &Arc<File>) -> io::Result<u64> {
-    let mut random_bytes = [0; size_of::<u64>()];
-    getrandom(&mut random_bytes, GetRandomFlags::empty())?;
-    let owner_id = u64::from_ne_bytes(random_bytes) | 1;
-    if let Err(error) = allocate_range(file, OWNER_OFFSET, size_of::<u64>()) {
-        // A file with no space for an id has never had a reader.
-        file.set_len(0)?;
-        return Err(error);
-    }
-    let owner = Region::map_file(file, OWNER_OFFSET, size_of::<u64>())?;
-    replace_owner(&owner.as_atomics()[0], owner_id);
-    Ok(owner_id)
 }
 
 /// Frees the bytes of `file` in `range`, which then read as zeros.
@@ -166,11 +141,7 @@ impl SharedFile {
         let lock = reopen_read_only(&file)?;
         lock.try_lock()?;
         let file = Arc::new(file);
-        let empty_file = || {
-            punch_hole(&file, MARKER_OFFSET..metadata.len())?;
-            punch_hole(&file, 0..OWNER_OFFSET.min(metadata.len()))
-        };
-        let owner_id = take_ownership(&file)?;
+        let empty_file = || punch_hole(&file, 0..metadata.len());
         if count_available_bytes(&file)? < capacity_bytes {
             empty_file()?;
             return Err(io::ErrorKind::StorageFull.into());
@@ -184,7 +155,7 @@ impl SharedFile {
             [&FORMAT.encode_header(config.database)[..], &seed.to_le_bytes()].concat();
         let markers = Region::map_file(&file, MARKER_OFFSET, MARKER_BYTES)?;
         let layout = FrameLayout { page_size, max_frame_count };
-        let shared = Self { file: file.clone(), _lock: lock, markers, layout, owner_id, seed };
+        let shared = Self { file: file.clone(), _lock: lock, markers, layout, seed };
         let length = shared.get_images_end();
 
         let mut header = vec![0; expected_header.len()];
@@ -201,10 +172,6 @@ impl SharedFile {
             allocate_range(&shared.file, MARKER_OFFSET, MARKER_BYTES)?;
         }
         Ok((shared, marker))
-    }
-
-    pub(super) fn owner_id(&self) -> u64 {
-        self.owner_id
     }
 
     /// Returns a description for readers. It shares no lock with this process.

@@ -31,7 +31,7 @@ fn try_read_value(reader: &AttachedCache, page: u64, lsn: Lsn) -> Option<u64> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_owner_is_readable_until_any_successor_opens_the_file() {
+async fn reads_end_with_their_owner_and_no_successor_truncates_the_file() {
     let services = Services::create_warm().await;
     let small_pages = CacheConfig { page_size: PAGE_SIZE / 2, ..services.create_config(1) };
     for successor in [services.create_config(1), services.create_config(2), small_pages] {
@@ -40,13 +40,18 @@ async fn a_dead_owner_is_readable_until_any_successor_opens_the_file() {
         fixture.read_value(7, old_lsn).await.unwrap();
         let lsn = fixture.write_value(7, 2);
         wait_until_idle().await;
-        drop(fixture);
         assert_eq!(try_read_value(&reader, 7, old_lsn), Some(1));
         assert_eq!(try_read_value(&reader, 7, lsn), Some(2));
+        drop(fixture);
+        assert_eq!(try_read_value(&reader, 7, lsn), None);
 
         let file_length = services.get_path().metadata().unwrap().len();
         let (fixture, new_reader) = start_cache(&services, successor);
-        assert!(reader.is_replaced() && !reader.is_same_cache(&new_reader));
+        assert!(
+            reader.has_owner_exited()
+                && !new_reader.has_owner_exited()
+                && !reader.is_same_cache(&new_reader)
+        );
         assert_eq!(try_read_value(&reader, 7, lsn), None);
         assert_eq!(reader.get_position(), services.lineage.locate(lsn));
         assert!(services.get_path().metadata().unwrap().len() >= file_length);

@@ -65,7 +65,8 @@ fn stops_serving_min_within_max_staleness_of_losing_the_log() {
         let result = reader.snapshot(&session, NEWEST);
         let is_refused = matches!(result, Err(Error::Timeout { .. } | Error::Unavailable(_)));
         assert!(is_refused, "{fault}: {result:?}");
-        assert_eq!(read_number_at(&mut reader, snapshot, 7), Ok(0), "{fault}");
+        let expected = Some(0).filter(|_| fault != "kill");
+        assert_eq!(read_number_at(&mut reader, snapshot, 7).ok(), expected, "{fault}");
         workspace.run(&format!("fault {repair} replica-0"));
     }
 }

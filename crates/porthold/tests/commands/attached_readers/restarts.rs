@@ -1,5 +1,8 @@
 //! A reader that outlives its node, or the node's history (invariants 12, 15 and 17).
 
+use porthold_cluster::Cluster;
+use porthold_local::Slice;
+
 use super::*;
 use crate::restored_history::{CORE_NODES, copy_disks};
 
@@ -49,6 +52,7 @@ fn continues_a_snapshot_after_failovers_and_each_kind_of_restart() {
             if fault == "kill" {
                 workspace.run(&format!("fault start {option} replica-0"));
             }
+            assert_eq!(reader.try_snapshot(&session, NEWEST), None, "{options} {fault}");
             reader.snapshot(&session, Position::Latest).unwrap();
             assert_eq!(read_number(&mut reader, &session, 7), Ok(expected));
             if options.is_empty() {
@@ -58,6 +62,28 @@ fn continues_a_snapshot_after_failovers_and_each_kind_of_restart() {
         }
         assert_eq!(reader.get_statistics().attach_count, 4);
     }
+}
+
+#[test]
+fn ignores_the_file_of_a_dead_node_however_it_is_damaged() {
+    let workspace = Workspace::start_cluster("--replicas 1");
+    let cluster = Cluster::open_local(workspace.locate(DATA)).unwrap();
+    let (path, _) =
+        cluster.locate_cache_files(cluster.config().find_node("replica-0").unwrap()).unwrap();
+    let mut reader = attach(&workspace, "replica-0");
+    let session = Session::default();
+    let snapshot = Snapshot::from_lsn(add_number(&mut reader, &session, 7, 5).unwrap());
+    cache_number(&mut reader, &session, 7, 5);
+    workspace.run("fault kill replica-0");
+    std::fs::File::options().write(true).open(path).unwrap().set_len(0).unwrap();
+
+    assert_eq!(reader.try_snapshot(&session, NEWEST), None);
+    assert_eq!(reader.try_read(snapshot, PageId(7), 0, &mut [0; 8]), None);
+    let slices = [Slice::new(PageId(7), 0, 8); 2];
+    assert!(!reader.try_read_batch(snapshot, &slices, &mut [0; 16], &mut [Lsn(0); 2]));
+    reader.prefetch(&[PageId(7)]).unwrap();
+    workspace.run("fault start replica-0");
+    assert_eq!(read_number_at(&mut reader, snapshot, 7), Ok(5));
 }
 
 #[test]
