@@ -145,6 +145,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [overload-matrix](design/overload-matrix.md): Making every cell of the overload matrix hold.
 - [soak](design/soak.md): An hour's soak.
 - [load-generator](design/load-generator.md): The load generator.
+- [c-api](design/c-api.md): `libporthold`, and what a hit from C costs.
 - [shared-memory-bench](design/shared-memory-bench.md): Load, checking and `chaos` in attached processes.
 - [answer-checker](design/answer-checker.md): How every answer is checked.
 - [streaming-checker](design/streaming-checker.md): Checking a run while it is in progress.

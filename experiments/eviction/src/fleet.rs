@@ -111,7 +111,8 @@ pub fn print_table() {
         .flat_map(|&(name, workload)| {
             [8, 12].into_par_iter().map(move |replica_count| {
                 let cells = [false, true].map(|ages_copies| {
-                    let [fetches, peer_reads] = simulate_fleet(workload, replica_count, ages_copies);
+                    let [fetches, peer_reads] =
+                        simulate_fleet(workload, replica_count, ages_copies);
                     format!("{:.2}%, {:.1}%", 100.0 * fetches, 100.0 * peer_reads)
                 });
                 format!("| {name} | {replica_count} | {} |", cells.join(" | "))

@@ -227,6 +227,10 @@ static void test_a_session_reads_its_commits_on_a_replica(porthold_reader *prima
         CHECK_OK(porthold_take_snapshot(replica, &session, PORTHOLD_MIN, 0, &snapshot));
         CHECK(read_number(replica, snapshot, 5) == count);
     }
+    porthold_statistics before = get_statistics(replica);
+    CHECK(read_number(replica, snapshot, 5) == 20);
+    CHECK(get_statistics(replica).hit_count == before.hit_count + 1);
+    CHECK(get_statistics(replica).request_count == before.request_count);
 
     uint64_t forwarded_lsn = add_number(replica, NULL, 8, 3);
     CHECK_OK(porthold_take_snapshot(replica, NULL, PORTHOLD_MIN, 0, &snapshot));
@@ -270,6 +274,26 @@ static void test_requests_complete_through_the_descriptor(porthold_reader *prima
     CHECK_OK(porthold_start_snapshot(replica, NULL, PORTHOLD_LATEST, 0, &snapshot, &request));
     CHECK_OK(porthold_cancel_request(replica, request));
     CHECK_INVALID(porthold_finish_snapshot(replica, request, NULL, &snapshot), "request");
+}
+
+static void test_a_prefetched_page_is_a_hit(porthold_reader *reader) {
+    uint64_t page = COLD_PAGE + 1000;
+    uint64_t snapshot;
+    uint64_t request_count;
+    // Prefetching a cached page sends no request.
+    for (int attempt = 0;; attempt++) {
+        CHECK(attempt < 3000);
+        request_count = get_statistics(reader).request_count;
+        CHECK_OK(porthold_prefetch_pages(reader, &page, 1));
+        if (get_statistics(reader).request_count == request_count) {
+            break;
+        }
+        usleep(10000);
+    }
+    uint64_t miss_count = get_statistics(reader).miss_count;
+    CHECK_OK(porthold_take_snapshot(reader, NULL, PORTHOLD_MIN, 0, &snapshot));
+    CHECK(read_number(reader, snapshot, page) == 0);
+    CHECK(get_statistics(reader).miss_count == miss_count);
 }
 
 static void test_a_pin_lasts_until_it_is_released(porthold_reader *reader) {
@@ -347,6 +371,7 @@ int main(int argument_count, char **arguments) {
     test_each_operation_and_a_resent_id(primary);
     test_a_session_reads_its_commits_on_a_replica(primary, replica);
     test_requests_complete_through_the_descriptor(primary, replica);
+    test_a_prefetched_page_is_a_hit(replica);
     test_a_pin_lasts_until_it_is_released(primary);
     CHECK(count_entries("/proc/self/task") == thread_count);
     test_a_thread_a_child_and_the_parent_commit_at_once(primary);
