@@ -21,3 +21,26 @@ delays only the queries that it holds. An idle process holds one future query an
 The check is that of the other interfaces. A table of atomics holds each session's token, as the checker sees it and as the library tracks it,
 and its counts of started and ended commits, so a query still waits for its session's commits and must see them. Another word holds the highest snapshot
 that any process got from the compute, so promise P3 is checked across processes.
+
+## Leaks
+
+A node's restart erases what it has leaked, and `chaos` restarts each every few seconds. So comparing a node before and after the run
+would show almost nothing. After the run, each compute instead gets two rounds of 1,000 readers that end with requests in flight, and is compared
+across the second. Its connections, waiting misses, shared buffers and pins must also return to 0. Frames that a node pins have no gauge, so they are not checked.
+
+## Deliberate breaks
+
+One 20 s run of `chaos-shared-memory` for each, seed 0, with 1,000 commits and 10,000 queries a second, on a busy machine:
+
+| Break | Result |
+|---|---|
+| Readers do not validate a frame after copying it | 1 wrong read. One is little margin, and `corrupt-cache` could also cause one at that commit (see below) |
+| `MIN` from shared memory ignores the session's token | 1,580 session regressions |
+| Readers' timers stop | The run fails: a request has not completed 3 s after its timeout |
+| The node keeps one descriptor for each reader | `open_files` grew by 1,000 to 1,035 on each of 4 computes |
+| The node keeps 16 KiB for each reader | `private_bytes` grew by 16.3 to 16.6 MB on each |
+
+## What it found
+
+With the first version of hits, a reader died of `SIGBUS` in runs of 90 s with seeds 1 and 2. Both runs had `corrupt-cache`, which can truncate the file of a
+dead node, and readers were still allowed to copy from that file.

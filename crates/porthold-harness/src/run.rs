@@ -20,7 +20,7 @@ use crate::history_directory::HistoryDirectory;
 use crate::layout::create_filler;
 use crate::load::{
     Load, LoadContext, LoadPlan, LoadState, ReaderContext, ReaderPlan, ReaderSummary, Readers,
-    Share, list_computes,
+    Share, find_leaks, list_computes,
 };
 use crate::metrics::{Metrics, measure_cpu_seconds};
 use crate::progress::ProgressLine;
@@ -96,6 +96,7 @@ pub struct Observations {
     pub load_cpu_seconds: f64,
     pub requests_per_write: Option<f64>,
     pub readers: Option<ReaderSummary>,
+    pub leaks: Vec<String>,
     pub share_count: usize,
     pub notes: Vec<String>,
 }
@@ -322,6 +323,11 @@ impl Bench {
             }
             observations.error_examples = active.finish().await?;
             observations.requests_per_write = state.compute_requests_per_write();
+            let has_resumed = scenario.chaos.is_some() && observations.resume_error.is_none();
+            if has_resumed && observations.readers.is_some() {
+                self.progress.show_stage("checking for leaks");
+                observations.leaks = find_leaks(&self.cluster).await?;
+            }
             Ok(observations)
         };
         let (mut observations, _) = tokio::try_join!(run_load, serve_followers)?;
@@ -403,6 +409,7 @@ impl Bench {
             load_cpu_seconds,
             requests_per_write: None,
             readers: None,
+            leaks: Vec::new(),
             share_count: self.share.count,
             notes,
         }

@@ -33,7 +33,9 @@ use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_net::Credentials;
 
 pub use plan::{LoadPlan, Share};
-pub use readers::{ReaderContext, ReaderPlan, ReaderSummary, Readers, run_bench_reader};
+pub use readers::{
+    ReaderContext, ReaderPlan, ReaderSummary, Readers, find_leaks, run_bench_reader,
+};
 pub use takeover::Takeover;
 pub use watermark::WatermarkGuard;
 

@@ -55,6 +55,8 @@ pub struct Report {
     pub violation_examples: Vec<String>,
     /// Set if the cluster did not resume after a round of `chaos`.
     pub resume_error: Option<String>,
+    /// What the nodes kept of reader processes that had ended, after `chaos`.
+    pub leaks: Vec<String>,
     pub missing_shares: Vec<MissingShare>,
     pub queries: Queries,
     pub commits: Commits,

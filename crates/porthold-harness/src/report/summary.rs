@@ -116,6 +116,7 @@ impl Report {
             stalls: find_stalls(timeline.get(warmup_s as usize..).unwrap_or_default()),
             timeline,
             resume_error: observations.resume_error,
+            leaks: observations.leaks,
             notes: observations.notes,
             error_examples: observations.error_examples,
             faults: observations.events,
@@ -131,7 +132,9 @@ impl Report {
     }
 
     pub fn has_violation(&self) -> bool {
-        self.violations != Violations::default() || self.resume_error.is_some()
+        self.violations != Violations::default()
+            || self.resume_error.is_some()
+            || !self.leaks.is_empty()
     }
 
     /// Returns the ways in which the run did not measure or check what its scenario describes.
@@ -179,6 +182,7 @@ impl Report {
         self.invalid_reasons = (conditions.into_iter())
             .filter_map(|(is_broken, reason)| is_broken.then_some(reason))
             .chain(self.resume_error.clone())
+            .chain(self.leaks.iter().cloned())
             .chain(self.list_check_gaps())
             .collect();
         self.valid = self.invalid_reasons.is_empty();

@@ -6,6 +6,7 @@
 //! `journal/design/shared-memory-bench.md`.
 
 mod frames;
+mod leaks;
 mod plan;
 mod process;
 mod sessions;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tokio::sync::oneshot;
 
+pub use leaks::find_leaks;
 pub use plan::ReaderContext;
 pub use process::run_bench_reader;
 pub use shared_state::ThreadSessions;
