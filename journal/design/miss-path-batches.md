@@ -39,9 +39,36 @@ a request wrote has left the L2 cache when its reply arrives. No symbol of it ha
 | A load's entry is boxed and filled in before the lock is taken | Four threads: 3,703 to 3,619 ns, and a fragment 900 to 825. Both are within the noise. It adds an allocation |
 | The victims' ghosts and buckets are prefetched together | Eviction's samples in three runs: 714 to 738, and then 603 to 635. That is 0.03 us |
 | A replica with no peers loads no view of the membership | The symbols that it skips had 1.6% of the samples under lag |
+| A page that the tail's filter lacks skips the walk, and a batch prefetches the headers of its free frames | Not visible in the experiment. The instructions that they replace had about 0.1 us |
 | Page nodes fill an initial page with one multiplication for 16 words | 0.9 to 0.34 us in a loop. A node's fetch went from 9.9 to 9.2 us |
 
 Copy sources get the batches and the ring of deadlines too. Their gain was not measured.
+
+## Results
+
+`experiments/miss-path` against 0.4.0, in ns a miss: the median and range of five alternating runs on the Intel VM, at a load average above 100.
+At 9cab7178 a quiet AMD machine had shown 11% and 17% more than 0.4.0 on one and four threads. These runs are too noisy to exclude a gap of 10%.
+
+| | 0.4.0 | With every change |
+|---|---|---|
+| One thread | 1,938 (1,701 to 2,053) | 2,035 (1,795 to 2,071) |
+| Four threads | 2,874 (2,561 to 3,844) | 2,775 (2,508 to 3,486) |
+| Fragments, one thread | 1,082 (951 to 1,155) | 916 (896 to 1,033) |
+
+At 87573531 and a load average of 35, one run of 7 s through shared memory, with a 3 GiB cache, 512 sessions, 30,000 commits/s and the log on a tmpfs, verified
+350,000 queries/s at a p99 of 8.0 ms. The replica took 2.85 cores for 309,000 fetches/s, which is 8.9 us a fetch with replay and the readers' requests.
+Of that, 0.75 us was spinning on the lock. The page nodes took 8.7 us a fetch. **The 3.3 us of the plain program are far off.**
+
+A quiet 32-vCPU AMD EPYC VM ran ec7afc3d, which has the first three changes. Each row is one run of 6 s through `client`, beside 30,000 commits/s.
+All were offered more than the replica's 4 cores could serve, so they show its capacity, and none is valid.
+
+| Load | Verified queries/s | Cores of the replica, page nodes and log |
+|---|---|---|
+| `payments` | 169,000 | 3.74, 4.24, 2.59 |
+| With `max_batch_delay=0` | 171,000 | 3.78, 3.91, 2.56 |
+| 2 GiB behind by filler | 166,000 | 3.77, 4.37, 2.84 |
+| 2 GiB behind by the payments, at 90,000 commits/s for 66 s | 149,000 | 3.79, 3.26, 3.40 |
+| Only misses, 4,096 sessions | 65,000, with 313,000 fetches/s | 3.60, 4.64, 2.54 |
 
 ## Under lag
 

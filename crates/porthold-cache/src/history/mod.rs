@@ -191,6 +191,7 @@ impl History {
     /// The bound may be too high, never too low (invariant 4).
     ///
     /// Only records above `base_lsn` are listed: an older one becomes the bound.
+    #[inline(always)]
     pub(crate) fn split_changes(
         &self,
         page: PageId,
@@ -203,8 +204,8 @@ impl History {
                 map.get_bound(page).max(self.get_untracked_bound(page))
             }
         };
-        if floor >= lsn {
-            return (lsn, TailRecords::new());
+        if floor >= lsn || !self.tail.may_contain(page) {
+            return (floor.min(lsn), TailRecords::new());
         }
         let (bound, records) = self.walk_tail(page, floor, base_lsn, lsn);
         (bound.min(lsn), records)
@@ -221,6 +222,7 @@ impl History {
     }
 
     /// Returns every replayed change to `page` above `after_lsn`, or `None` if that cannot be proved.
+    #[inline(always)]
     pub(crate) fn list_records_after(
         &self,
         page: PageId,
@@ -228,6 +230,9 @@ impl History {
     ) -> Option<TailRecords<'_>> {
         if !self.is_tail_complete(page, after_lsn) {
             return None;
+        }
+        if !self.tail.may_contain(page) {
+            return Some(TailRecords::new());
         }
         let (bound, records) = self.walk_tail(page, after_lsn, after_lsn, Lsn(u64::MAX));
         (bound == after_lsn).then_some(records)

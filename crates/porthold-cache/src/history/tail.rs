@@ -144,12 +144,23 @@ impl LogTail {
         self.end_position += entry_bytes as u64;
     }
 
+    /// Returns false only if the tail has no entry of `page`.
+    #[inline]
+    pub(super) fn may_contain(&self, page: PageId) -> bool {
+        self.find_first_position(page) >= self.start_position
+    }
+
+    /// Returns the position of the newest entry in the bucket of `page`, or 0 if its filter lacks `page`.
+    #[inline]
+    fn find_first_position(&self, page: PageId) -> u64 {
+        let head = self.heads[hash_to_index(page, self.heads.len())];
+        if compute_filter_bits(page) & !head.filter == 0 { head.position } else { 0 }
+    }
+
     /// Returns the entries that share a bucket with `page`, newest first. It includes other pages,
     /// and may be empty if `page` has no entry.
     pub(super) fn walk_bucket(&self, page: PageId) -> impl Iterator<Item = TailEntry<'_>> {
-        let head = self.heads[hash_to_index(page, self.heads.len())];
-        let mut position =
-            if compute_filter_bits(page) & !head.filter == 0 { head.position } else { 0 };
+        let mut position = self.find_first_position(page);
         std::iter::from_fn(move || {
             (position >= self.start_position).then(|| {
                 let entry;

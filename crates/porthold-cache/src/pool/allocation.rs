@@ -205,6 +205,14 @@ impl FramePool {
         self.policy.locate_ghost(page)
     }
 
+    /// Starts loading what the next `count` reservations write. Another core has often freed those frames.
+    #[inline]
+    pub(crate) fn prefetch_free_frames(&self, count: usize) {
+        for &frame in self.free.iter().rev().take(count) {
+            prefetch_line_for_write(self.table().get_header(frame));
+        }
+    }
+
     pub(crate) fn has_free_frame(&self) -> bool {
         self.resident_count + self.reserved_count + (self.retired.len() as u64)
             < self.count_usable_frames().into()

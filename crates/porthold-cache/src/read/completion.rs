@@ -145,6 +145,7 @@ fn advance_loads(
     let CacheState { pool, history, loads, .. } = &mut *cache.state.lock();
     loads.prefetch_counters();
     prefetch_value(pool);
+    pool.prefetch_free_frames(replies.len());
     for (tag, reply) in replies.drain(..) {
         let add_load = |mut parts: LoadParts, waiters: &Waiters| {
             let plan = &mut parts.plan;
