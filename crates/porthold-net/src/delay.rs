@@ -16,6 +16,8 @@ use crate::timer::Timer;
 
 /// Due times are rounded to the nearest tick, so that one wakeup releases several items.
 const TICK_NANOS: u64 = 400_000;
+/// From a timer's expiry to its task. On two kinds of virtual machine the median was 30 to 70 us, and p1 5 to 25.
+const WAKEUP_LATENCY: Duration = Duration::from_micros(25);
 
 /// A source of delays drawn uniformly from a range. Clones share their statistics.
 #[derive(Clone, Debug)]
@@ -50,9 +52,11 @@ impl Delay {
         }
     }
 
-    /// As [`Self::new`], for delays that are too short to be rounded to a tick.
+    /// As [`Self::new`], for delays that are too short to be rounded to a tick. Each item is due 25 us early,
+    /// because its timer then takes about that long to wake the thread.
     pub fn without_rounding(range: DelayRange) -> Self {
-        Self { tick_nanos: 1, ..Self::new(range) }
+        let [min, max] = [range.0, range.1].map(|bound| bound.saturating_sub(WAKEUP_LATENCY));
+        Self { tick_nanos: 1, ..Self::new(DelayRange(min, max)) }
     }
 
     /// Returns whether every delay is zero.
