@@ -44,3 +44,6 @@ One 20 s run of `chaos-shared-memory` for each, seed 0, with 1,000 commits and 1
 
 With the first version of hits, a reader died of `SIGBUS` in runs of 90 s with seeds 1 and 2. Both runs had `corrupt-cache`, which can truncate the file of a
 dead node, and readers were still allowed to copy from that file.
+
+Since 0a488a20, readers stop when their node dies. The same two runs then had no violation, hang or leak: 5.4 million checked queries, 719 killed and 661 stopped
+readers, and 193 faults of nodes, of which 7 were `corrupt-cache`. They used the `dev` profile on a busy machine, with 3,000 commits and 31,500 queries a second.
