@@ -70,8 +70,8 @@ All were offered more than the replica's 4 cores could serve, so they show its c
 | 2 GiB behind by the payments, at 90,000 commits/s for 66 s | 149,000 | 3.79, 3.26, 3.40 |
 | Only misses, 4,096 sessions | 65,000, with 313,000 fetches/s | 3.60, 4.64, 2.54 |
 
-The tail during the loss of a node was not measured. Three runs paused and killed page nodes and log followers, at 100,000 to 200,000 queries/s. All ran short of CPU, and
-had a p99.9 above 25 ms before the first fault or saturated throughout. None had a wrong answer.
+The tail during the loss of a node was not measured. Four runs paused and killed page nodes and log followers, at 100,000 to 200,000 queries/s. All ran short of CPU, and
+had a p99.9 above 25 ms before the first fault or saturated throughout. Three had no wrong answer, and the fourth's count was not kept.
 
 ## Under lag
 
