@@ -119,6 +119,11 @@ impl PeerSource {
         let context = &self.client.context;
         context.cache.get()?;
         let peer_index = match self.target {
+            Target::Owner
+                if context.availability_counts.is_only_sampling() && !is_sampled(page) =>
+            {
+                None
+            }
             Target::Owner => context.network.find_owner(page),
             Target::PreviousOwner => context.network.find_previous_owner(page),
         };

@@ -1,6 +1,8 @@
 //! Decides whether one link is worth using. A bypassed link is probed with empty frames, so that no query
 //! pays for a probe.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -26,6 +28,31 @@ pub(crate) enum Availability {
     Interrupted,
     /// None, because the peer is no nearer than the page service.
     Distant,
+}
+
+/// The number of a client's open connections that have each [`Availability`].
+#[derive(Default)]
+pub(crate) struct AvailabilityCounts([AtomicUsize; 4]);
+
+impl AvailabilityCounts {
+    /// Counts a connection as `new` instead of `old`. A closed one is `None`.
+    pub fn replace_availability(&self, old: Option<Availability>, new: Option<Availability>) {
+        if old == new {
+            return;
+        }
+        if let Some(new) = new {
+            self.0[new as usize].fetch_add(1, Relaxed);
+        }
+        if let Some(old) = old {
+            self.0[old as usize].fetch_sub(1, Relaxed);
+        }
+    }
+
+    /// Returns whether every peer in use rarely hits, so that only sampled pages need their owner looked up.
+    pub fn is_only_sampling(&self) -> bool {
+        let get_count = |availability: Availability| self.0[availability as usize].load(Relaxed);
+        get_count(Availability::AllPages) == 0 && get_count(Availability::SampledPages) > 0
+    }
 }
 
 pub(crate) struct Health {

@@ -19,7 +19,7 @@ use porthold_protocol::peer_reads::{PeerOutcome, PeerReply, PeerReplyHeader};
 use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
-use crate::health::{Availability, Health};
+use crate::health::{Availability, AvailabilityCounts, Health};
 use crate::network::{PeerConnection, PeerNetwork};
 use crate::read_queue::{MIN_HEDGE_DELAY, Read, ReadQueue};
 
@@ -38,6 +38,7 @@ pub(crate) struct LinkContext {
     pub log: Arc<dyn LogService>,
     /// Weak, because the cache keeps its sources.
     pub cache: OnceLock<Weak<Cache>>,
+    pub availability_counts: AvailabilityCounts,
     pub counters: Counters,
 }
 
@@ -50,7 +51,13 @@ pub(crate) struct Counters {
 
 impl LinkContext {
     pub fn new(network: Arc<dyn PeerNetwork>, log: Arc<dyn LogService>) -> Self {
-        Self { network, log, cache: OnceLock::new(), counters: Counters::default() }
+        Self {
+            network,
+            log,
+            cache: OnceLock::new(),
+            availability_counts: AvailabilityCounts::default(),
+            counters: Counters::default(),
+        }
     }
 
     fn estimate_fetch_time(&self, page: PageId, priority: Priority) -> Duration {
@@ -115,7 +122,9 @@ pub(crate) async fn run_link(link: Arc<Link>, context: Arc<LinkContext>, peer_in
         })
         .await;
         let mut driver = Driver::new(&link, &context);
-        let Err(error) = driver.run_connection(peer_index).await else {
+        let result = driver.run_connection(peer_index).await;
+        driver.count_availability(None);
+        let Err(error) = result else {
             link.set_availability(Availability::AllPages);
             continue;
         };
@@ -161,6 +170,8 @@ struct Driver<'a> {
     context: &'a LinkContext,
     queue: ReadQueue,
     health: Health,
+    /// As what the connection is counted in the context.
+    counted_availability: Option<Availability>,
     /// Swapped with the link's arrivals, so that neither allocates.
     arrived_reads: Vec<Read>,
     /// Expires at or before the first deadline of a read. It is dropped with the last read, because it
@@ -183,6 +194,7 @@ impl<'a> Driver<'a> {
             context,
             queue: ReadQueue::default(),
             health: Health::new(now),
+            counted_availability: None,
             arrived_reads: Vec::new(),
             read_timer: Box::pin(None),
             connection_timer: Box::pin(sleep_until(now + SILENCE_TIMEOUT)),
@@ -300,12 +312,19 @@ impl<'a> Driver<'a> {
             is_probe_due |= expiry.is_probe_due;
             expired_reads.append(&mut expiry.reads);
         }
-        self.link.set_availability(self.health.get_availability());
+        let availability = self.health.get_availability();
+        self.link.set_availability(availability);
+        self.count_availability(Some(availability));
         complete_reads(expired_reads.into_iter().map(|read| {
             let need_lsn = read.request.not_modified_since;
             (read, Err(Error::Timeout { waiting_on: "peer".into(), need_lsn, have_lsn: Lsn(0) }))
         }));
         is_probe_due
+    }
+
+    fn count_availability(&mut self, availability: Option<Availability>) {
+        let old_availability = std::mem::replace(&mut self.counted_availability, availability);
+        self.context.availability_counts.replace_availability(old_availability, availability);
     }
 
     /// An error ends the connection.
