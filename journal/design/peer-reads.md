@@ -47,7 +47,10 @@ Probes are empty frames. With real reads as probes, one in 64 steps of a distant
 
 The measured hit rate cannot decide alone: a bypassed owner gets no reads, so it never learns the pages, and a cold fleet would bypass itself for good. Sending a fixed 1/64 of the pages regardless does not help
 by itself either, because the owner has room for all of those, which overestimates its hit rate 64 times in capacity. So the owner keeps a direct-mapped table of 1/64 of its frames for that sample, and
-asks to be bypassed only when the table has been filled once and both it and the real cache hit under 15%. Frames have equal weight, so that reports do not outvote small queries.
+asks to be bypassed only when the table has been filled once and both it and the real cache hit under 10%, or twice and under 20%.
+
+**A wrong guess.** At first every frame had the same weight, so that reports would not outvote small queries. With uniform `payments` queries, the one-page reads of index leaves, which do hit, then outvoted
+the five-page reads that never do: 0.96 peer reads a query remained. A frame now counts as its pages, up to eight, which leaves 0.06. Even then a profile had about 3% in looking up owners, so that is skipped while all are bypassed.
 
 The sample is of groups of 8 pages. With extents of 64, a dense working set of six 128 MiB caches has about three sampled extents for each owner, and one owner in twenty would have none.
 Extrapolating from the first hits would bypass sooner, but also during the first pass over any data that is read in order, so it was not built. The cost is that uniform reads pay for peer reads until the caches have filled once.
@@ -85,6 +88,42 @@ Multiplying every bonus by 4 while the cache has copies fixed that. Runs of half
 
 The primary asks no peer. When it did, its reads loaded a candidate's cache as a side effect, and its commits would have filled the owners with pages that no query reads.
 
+## Measurements
+
+**A 32-vCPU AMD EPYC machine that ran nothing else**, commit 8b977977, three alternating rounds, beside 30,000 commits/s. Its host withheld up to 5.8 cores, except in the third round, which is given first in each cell.
+Runs of the traces with peers were measured for 15 s, and all others for 4 s. The traces had the seed 9001. No query failed.
+
+| Workload | Routing | Query p99, ms | Fetches a query | Replica's CPU, us a query | Runs that were not valid |
+|---|---|---|---|---|---|
+| `scattered-steps`, 2,000 queries/s on each of 8 | No peers | 72.9 (5.2 cores withheld); 98.9, 60.8 | 7.1 | 440; 430, 489 | 1 |
+| | Peer reads | 23.0; 48.9, 51.3 | 0.025; 0.108, 0.122 | 791; 715, 700 | 2 |
+| | `route_each_step` | 7.9; 16.5, 20.2 | 0.012 | 300; 263, 245 | 0 |
+| `scattered-reports`, 1,500 on each of 12 | No peers | 53.4; 75.1, 53.9 | 7.2 | 451; 406, 446 | 1 |
+| | Peer reads | 42.4; 58.6, 55.8 | 1.53; 2.17, 1.69, of which 1.1 are the reports' | 667; 642, 640 | 0 |
+| Uniform accounts in 390 million pages, 6,000 on each of 4 | No peers | 13.2; 17.9, 19.7 | 5.41 | 260; 248, 244 | 1 |
+| | Peer reads | 13.3; 15.2, 16.2 | 5.36 | 275; 270, 260 | 0 |
+| `payments`, 80,000 on one replica of 1 GiB | No peers | 6.9; 7.6, 18.0 | 1.115 | 32.9; 35.3, 31.7 | 0 |
+| | Peer reads | 7.2; 7.4, 7.9 | 1.115 | 34.9; 36.3, 35.1 | 0 |
+
+**The goal of 10 ms was missed with peer reads at these rates.** The fetches are gone, but the replicas ran out of threads: eight used 12.6 of their 16, and twelve used all of their 12. At such rates each connection carries a read every millisecond,
+so nothing is batched. A peer read is then four system calls and three wake-ups, one of them for the injected delay, and took about 70 us of CPU on this machine, where a whole step that hits takes 35. A profile on an Intel machine was flat: 39% in the
+kernel, and no function above 5%. Twelve replicas that share 32 CPUs have since been given two threads each. That, lower rates, and the skipped lookups above were not measured on an idle machine.
+
+**The default for a query with no key** stays peer reads. `route_each_step` needs half the messages, and is far better on `scattered-steps`. But it costs the client 22 to 25% more CPU on uniform reads, where peers are bypassed,
+it helps only the first page of a step, and it exists only in the client library. The two work together: with both, a step that goes to another replica than its owner no longer fetches.
+
+**`fleet-cache` with peers alone** was run only at a quarter of its pages, caches and rates, once, on a shared Intel machine with a load average of 50 to 100. The run was not valid.
+
+| Seconds | Page service | Fetches a query | Of those, owners' misses for peers | Abandoned peer reads a query |
+|---|---|---|---|---|
+| 90 to 110 | Caught up | 0.009 | 0.008 | 0.0004 |
+| 110 to 129 | Caught up | 0.005 | 0.005 | 0.0000 |
+| 132 to 144, while the machine stalled for 200 ms at a time | 2 GiB behind | 0.071 | 0.003 | 0.047 |
+
+It made 0.72 peer reads a query. A run without peers, at about the same time, made 0.53 fetches a query at 131 us of CPU, against 113 to 138 us in the first two rows.
+
+`peer_delay` of 300 us was first delivered with a median of 331 to 367 us on replicas that were not saturated, since a timer takes time to wake its thread. Frames are now due 25 us early, which gave a p1 of 283 and a median of 299 us.
+
 ## Deliberate breaks
 
 | Break | Tests of `porthold-peers` | Simulation, 2,940 seeds |
@@ -95,3 +134,5 @@ The primary asks no peer. When it did, its reads loaded a candidate's cache as a
 | An owner fetches a page that it does not own | Caught | Not run. It costs time only |
 | Copies age like owned pages | Caught: 22,808 fetches of 12,288 pages | Not run |
 | Peers do not share a turn | Caught | Not run |
+
+`chaos-peers`, for 25 s at a third to a half of its rates, reported 92 wrong reads with the second break, and none without it.
