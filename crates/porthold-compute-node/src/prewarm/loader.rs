@@ -10,12 +10,15 @@ use tokio::time::{Instant, sleep};
 use super::add_jitter;
 use super::pacer::{Pacer, Round};
 
+/// A peer answers at once, so this bounds the time for which one batch of pages delays queries.
+const MAX_PEER_CONCURRENCY: usize = 32;
+
 #[derive(Clone, Copy)]
 pub(crate) struct LoadOptions {
     /// Otherwise loading stops when the cache is full.
     pub(crate) may_evict: bool,
-    /// The most pages of a round that are loaded at a time.
-    pub(crate) max_concurrency: usize,
+    /// Whether other replicas have the pages, so that the page service's congestion is no reason to wait.
+    pub(crate) is_from_peers: bool,
 }
 
 /// The counters of the lists that one task loads.
@@ -35,7 +38,8 @@ impl PacedLoader {
         mut pages: &[PageId],
         options: LoadOptions,
     ) {
-        let LoadOptions { may_evict, max_concurrency } = options;
+        let LoadOptions { may_evict, is_from_peers } = options;
+        let max_concurrency = if is_from_peers { MAX_PEER_CONCURRENCY } else { usize::MAX };
         let mut pacer = Pacer::new();
         loop {
             self.pending_pages.store(pages.len() as u64, Relaxed);
@@ -54,8 +58,12 @@ impl PacedLoader {
             if pages.is_empty() || (!may_evict && resident_pages >= capacity_pages) {
                 break;
             }
-            let round = Round { elapsed: start.elapsed(), fetch_latency, is_overloaded };
-            self.backoffs.fetch_add(pacer.record_round(round).into(), Relaxed);
+            let elapsed = start.elapsed();
+            if is_from_peers {
+                pacer.grow_round(elapsed);
+            } else if pacer.record_round(Round { elapsed, fetch_latency, is_overloaded }) {
+                self.backoffs.fetch_add(1, Relaxed);
+            }
             sleep(add_jitter(pacer.delay())).await;
         }
         self.pending_pages.store(0, Relaxed);

@@ -151,7 +151,7 @@ impl Prewarmer {
 
     /// Loads `pages` in order. Unless `may_evict`, it stops when the cache is full.
     async fn load_pages(&self, pages: &[PageId], may_evict: bool) {
-        let options = LoadOptions { may_evict, max_concurrency: usize::MAX };
+        let options = LoadOptions { may_evict, is_from_peers: false };
         self.loader.load_pages(self.compute.cache(), pages, options).await;
     }
 

@@ -56,13 +56,19 @@ impl Pacer {
         let is_congested = is_overloaded
             || fetch_latency > 2 * min_latency + LATENCY_TOLERANCE
             || elapsed > 3 * min_latency + ROUND_TOLERANCE;
-        (self.round_pages, self.delay) = if is_congested {
-            ((self.round_pages / 2).max(MIN_ROUND_PAGES), BACKOFF_DELAY)
+        if is_congested {
+            self.round_pages = (self.round_pages / 2).max(MIN_ROUND_PAGES);
+            self.delay = BACKOFF_DELAY;
         } else {
-            let round_pages = (self.round_pages + MIN_ROUND_PAGES).min(MAX_ROUND_PAGES);
-            (round_pages, ROUND_INTERVAL.saturating_sub(elapsed))
-        };
+            self.grow_round(elapsed);
+        }
         is_congested
+    }
+
+    /// Plans the next round after one that took `elapsed` and met no congestion.
+    pub(super) fn grow_round(&mut self, elapsed: Duration) {
+        self.round_pages = (self.round_pages + MIN_ROUND_PAGES).min(MAX_ROUND_PAGES);
+        self.delay = ROUND_INTERVAL.saturating_sub(elapsed);
     }
 }
 

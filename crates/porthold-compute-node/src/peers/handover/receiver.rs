@@ -18,8 +18,6 @@ use crate::prewarm::list::decode_list;
 
 const WARMING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A peer answers at once, so this bounds the time for which one batch of pages delays queries.
-const MAX_PEER_CONCURRENCY: usize = 64;
 
 impl Handover {
     /// Loads each list that becomes due, and ends the warming of this replica.
@@ -72,8 +70,7 @@ impl Handover {
             Ok(pages) => pages,
             Err(error) => return tracing::warn!(%error, "ignoring the hot lists of other replicas"),
         };
-        let max_concurrency = if is_from_peers { MAX_PEER_CONCURRENCY } else { usize::MAX };
-        let options = LoadOptions { may_evict: true, max_concurrency };
+        let options = LoadOptions { may_evict: true, is_from_peers };
         self.loader.load_pages(&self.cache, &pages, options).await;
         let elapsed = start.elapsed();
         tracing::info!(page_count = pages.len(), is_from_peers, ?elapsed, "took over pages");
