@@ -9,6 +9,9 @@ use crate::eviction::Placement;
 use crate::frames::FREQUENCY_COUNT;
 use crate::state::CacheState;
 
+/// The pages that are demoted with one hold of the lock.
+const DEMOTION_CHUNK_PAGES: usize = 64;
+
 /// The resident pages of a cache.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HotSet {
@@ -53,6 +56,16 @@ impl Cache {
     /// does not count as a use.
     pub fn is_resident(&self, page: PageId) -> bool {
         self.0.context.frames.is_hit(page)
+    }
+
+    /// Makes `pages` count as read at most once, and as copies if a [`CopySource`](crate::CopySource)
+    /// now keeps them. Call it for pages that another cache has taken over. It blocks for a long list.
+    pub fn demote_pages(&self, pages: &[PageId]) {
+        for chunk in pages.chunks(DEMOTION_CHUNK_PAGES) {
+            let mut state = self.0.state.lock();
+            chunk.iter().for_each(|&page| state.pool.demote_page(page));
+            parking_lot::MutexGuard::unlock_fair(state);
+        }
     }
 
     /// Returns the current status.

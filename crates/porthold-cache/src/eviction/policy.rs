@@ -141,6 +141,14 @@ impl EvictionPolicy {
         self.file_frame(frame, self.locate_queue(usage, false));
     }
 
+    /// Files a tracked frame that holds `page` again, as read at most once, and returns its new usage.
+    pub(crate) fn demote(&mut self, frame: FrameId, page: PageId, usage: Usage) -> Usage {
+        let usage = Usage { frequency: usage.frequency.min(Placement::Ordinary as u8), ..usage };
+        self.remove(frame);
+        self.file_frame(frame, self.locate_queue(usage, self.is_copy(page)));
+        usage
+    }
+
     fn file_frame(&mut self, frame: FrameId, (class, tick): (usize, i64)) {
         let index = frame.0 as usize;
         if index >= self.removal_counts.len() {

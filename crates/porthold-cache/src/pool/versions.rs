@@ -80,6 +80,14 @@ impl FramePool {
         true
     }
 
+    /// Makes the eviction policy treat `page`, if it is resident, as read at most once.
+    pub(crate) fn demote_page(&mut self, page: PageId) {
+        if let Some(frame) = self.writer.find_frame(page) {
+            let header = self.writer.table().get_header(frame);
+            header.store_usage(self.policy.demote(frame, page, header.load_usage()));
+        }
+    }
+
     /// Returns false if `page` is resident. Otherwise removes any stale frame of it, which shows that
     /// it is in use.
     fn prepare_install(&mut self, page: PageId, placement: &mut Placement) -> bool {

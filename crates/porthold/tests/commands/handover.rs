@@ -14,8 +14,8 @@ const FETCH_DELAY: &str = "--fetch-delay 100ms";
 const HANDED_OVER_METRIC: &str =
     r#"cache_copy_reads_total{source="previous_owner",outcome="used"}"#;
 
-fn list_pages() -> impl Iterator<Item = PageId> {
-    (0..PAGE_COUNT).map(|number| PageId(1000 * number))
+fn list_pages(page_count: u64) -> impl Iterator<Item = PageId> {
+    (0..page_count).map(|number| PageId(1000 * number))
 }
 
 /// Returns the sum of each metric over the running replicas `names`.
@@ -43,11 +43,15 @@ fn wait_until_settled(workspace: &Workspace, names: &[&str]) {
 
 /// Reads each page on its owner among `names`, and returns the number of misses.
 fn count_owner_misses(workspace: &Workspace, names: &[&str]) -> f64 {
+    count_owner_misses_of(PAGE_COUNT, workspace, names)
+}
+
+fn count_owner_misses_of(page_count: u64, workspace: &Workspace, names: &[&str]) -> f64 {
     let miss_count = sum_metrics(workspace, names)["cache_misses_total"];
     let ownership = Ownership::new(names);
     for (index, name) in names.iter().enumerate() {
-        let pages =
-            list_pages().filter(|&page| ownership.find_owner(page, |_| true) == Some(index));
+        let pages = list_pages(page_count)
+            .filter(|&page| ownership.find_owner(page, |_| true) == Some(index));
         let slices = String::from_iter(pages.map(|page| format!(" {page} 0 8")));
         retry_until_ok(|| workspace.call(name, &format!("PAGE.READ TIMEOUT 9000{slices}")));
     }
@@ -83,6 +87,22 @@ fn next_owners_take_over_every_page_when_replicas_are_replaced_added_and_removed
         assert_eq!(workspace.read_number(name, 7000), 5);
     }
     assert!(sum_metrics(&workspace, steps[3].1)[HANDED_OVER_METRIC] > 0.0);
+}
+
+#[test]
+fn pages_that_a_replica_has_handed_back_do_not_displace_its_own() {
+    // A cache holds a third of the pages, but not its quarter and a third of each other quarter.
+    let page_count = 2300;
+    let workspace =
+        Workspace::start_cluster(&format!("--replicas 4 --set prewarm=false {FETCH_DELAY}"));
+    let names = ["replica-0", "replica-1", "replica-2", "replica-3"];
+    wait_until_settled(&workspace, &names);
+    count_owner_misses_of(page_count, &workspace, &names);
+    for name in &names[..3] {
+        workspace.run(&format!("fault replace {name}"));
+        wait_until_settled(&workspace, &names);
+    }
+    assert_eq!(count_owner_misses_of(page_count, &workspace, &names), 0.0);
 }
 
 #[test]
@@ -131,8 +151,9 @@ fn prewarm_loads_few_pages_that_other_replicas_own() {
     workspace.wait_until_running("");
     wait_until(|| sum_metrics(&workspace, &names[..1])["prewarm_loaded_lists_total"] > 0.0);
     let ownership = Ownership::new(names);
-    let owned_count =
-        list_pages().filter(|&page| ownership.find_owner(page, |_| true) == Some(0)).count();
+    let owned_count = list_pages(PAGE_COUNT)
+        .filter(|&page| ownership.find_owner(page, |_| true) == Some(0))
+        .count();
     let copy_count =
         sum_metrics(&workspace, &names[..1])["cache_prewarm_loads_total"] - owned_count as f64;
     // An eighth of the cache, which has under 1,024 frames.

@@ -10,7 +10,9 @@
 //! | `sender` | Sends the lists, and waits for the next owners at shutdown |
 //! | `schedule` | Which received lists are due |
 //! | `receiver` | Loads them |
+//! | `demotion` | Lets the pages that were handed over be evicted first |
 
+mod demotion;
 mod partition;
 mod receiver;
 mod schedule;
@@ -56,7 +58,7 @@ impl Handover {
 
     /// Runs until it is cancelled.
     pub(crate) async fn run(self: Arc<Self>) {
-        tokio::join!(self.send_lists(), self.load_lists());
+        tokio::join!(self.send_lists(), self.load_lists(), self.demote_former_pages());
     }
 
     pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
