@@ -12,8 +12,8 @@ use porthold_server::TEMPORARY_FILE_NAME;
 
 use crate::error::PathContext;
 use crate::files::{
-    create_directory, is_device_error, list_entries, remove_directory, remove_file, sync_parent,
-    sync_tree, try_lock_directory, write_file,
+    create_directory, is_device_error, list_entries, remove_directory, remove_file,
+    remove_shared_memory, sync_parent, sync_tree, try_lock_directory, write_file,
 };
 use crate::layout::locate_shared_memory;
 use crate::parameters::{
@@ -139,7 +139,7 @@ impl DataDirectory {
     ///
     /// [`Error::Failed`] if it cannot be removed.
     pub fn free_shared_memory(&self) -> Result<()> {
-        remove_file(&self.shared_memory_path)
+        remove_shared_memory(&self.shared_memory_path)
     }
 
     /// Discards a compute's local state, for a cold start. With `keeps_shared_memory`, the caller has

@@ -4,6 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, open};
+
 use crate::Result;
 use crate::error::PathContext;
 
@@ -16,6 +18,25 @@ pub(crate) fn list_entries(directory: &Path) -> impl Iterator<Item = String> + u
 /// Removes the file `path`, if it exists.
 pub(crate) fn remove_file(path: &Path) -> Result<()> {
     ignore_missing(fs::remove_file(path)).describe("remove", path)
+}
+
+/// Removes the shared memory file `path`, if it exists, and frees its memory unless a running node has
+/// locked it. An idle attached reader still maps the file, and would otherwise keep all of it allocated.
+pub(crate) fn remove_shared_memory(path: &Path) -> Result<()> {
+    let free_memory = || -> io::Result<()> {
+        let file = File::from(open(
+            path,
+            OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC,
+            Mode::empty(),
+        )?);
+        file.try_lock()?;
+        // Truncation would raise `SIGBUS` in a reader that was stopped inside a copy.
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(&file, flags, 0, file.metadata()?.len())?)
+    };
+    // After a failure, the memory is freed with the file's last mapping.
+    let _ = free_memory();
+    remove_file(path)
 }
 
 /// Removes `path` recursively, if it exists.

@@ -10,7 +10,7 @@ use crate::data_directory::{
     REBUILD_MARKER_FILE, ROLE_DIRECTORY, has_role_files, remove_node_files,
 };
 use crate::error::PathContext;
-use crate::files::{remove_directory, remove_file, sync_parent};
+use crate::files::{remove_directory, remove_shared_memory, sync_parent};
 use crate::{DataDirectory, Result};
 
 /// The absolute path of a local cluster's directory.
@@ -124,7 +124,7 @@ impl Layout {
 
     fn free_node_memory(&self, config: &ClusterConfig, node: &NodeConfig) -> Result<()> {
         let directory = self.node_directory(&node.name);
-        remove_file(&locate_shared_memory(&directory, config.database, &node.name))
+        remove_shared_memory(&locate_shared_memory(&directory, config.database, &node.name))
     }
 
     /// Frees the shared memory of every node, and keeps the hot lists. All must be stopped.

@@ -1,5 +1,7 @@
 //! A reader that outlives its node, or the node's history (invariants 12, 15 and 17).
 
+use std::os::unix::fs::MetadataExt;
+
 use porthold_cluster::Cluster;
 use porthold_local::Slice;
 
@@ -84,6 +86,22 @@ fn ignores_the_file_of_a_dead_node_however_it_is_damaged() {
     reader.prefetch(&[PageId(7)]).unwrap();
     workspace.run("fault start replica-0");
     assert_eq!(read_number_at(&mut reader, snapshot, 7), Ok(5));
+}
+
+#[test]
+fn an_idle_reader_keeps_no_deleted_cache_allocated() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    let cluster = Cluster::open_local(workspace.locate(DATA)).unwrap();
+    let (path, _) =
+        cluster.locate_cache_files(cluster.config().find_node("primary").unwrap()).unwrap();
+    let mut reader = attach(&workspace, "primary");
+    cache_number(&mut reader, &Session::default(), 7, 0);
+    let file = std::fs::File::open(&path).unwrap();
+    assert!(file.metadata().unwrap().blocks() > 0);
+
+    workspace.run("down");
+    assert!(!path.exists());
+    assert_eq!(file.metadata().unwrap().blocks(), 0);
 }
 
 #[test]
