@@ -40,7 +40,12 @@ impl Reader {
     pub fn start_commit(&mut self, session: &Session, commit: &mut Commit) -> Result<RequestId> {
         let token = session.get_token();
         let result = commit.check_limits().and_then(|_| {
-            let pending = PendingCommit { commit: commit.clone(), token, attempt: None };
+            let pending = PendingCommit {
+                commit: commit.clone(),
+                token,
+                attempt: None,
+                caller_attempt_count: commit.count_attempts() + 1,
+            };
             self.channel.start_request(
                 Command::Commit(pending.into()),
                 self.timeout,
@@ -75,7 +80,10 @@ impl Reader {
         };
         let result = match self.channel.finish_request(request, is_expected) {
             Ok((Command::Commit(pending), result)) => {
-                *commit = pending.commit;
+                // This request knows nothing of a later one, which may have committed.
+                if commit.count_attempts() == pending.caller_attempt_count {
+                    *commit = pending.commit;
+                }
                 result.map(|outcome| match outcome {
                     Outcome::Lsn(lsn) => lsn,
                     _ => unreachable!("a commit's outcome is an LSN"),

@@ -26,6 +26,8 @@ pub(crate) struct PendingCommit {
     /// The `SESSION` value of the next attempt.
     pub token: Lsn,
     pub attempt: Option<CommitAttempt>,
+    /// The attempts of the caller's `Commit`, this request included. Another request raises its count.
+    pub caller_attempt_count: u64,
 }
 
 pub(crate) enum Command {

@@ -100,6 +100,10 @@ impl ControlBlock {
         fence(Acquire);
         let lsn = Lsn(self.visible_lsn.get());
         fence(Acquire);
+        // Every history starts with the empty log, so LSN 0 needs no epoch.
+        if lsn == Lsn(0) {
+            return Some(LogPosition::default());
+        }
         let is_known = epoch_id != UNKNOWN_EPOCH && epoch_id == self.epoch_id.get();
         is_known.then_some(LogPosition { epoch_id: EpochId(epoch_id), lsn })
     }

@@ -27,8 +27,8 @@ pub struct Commit {
     word_count: usize,
     /// The distinct `SESSION` tokens of the attempts that may have committed. 0 stands for none.
     open_tokens: SmallVec<[Lsn; 2]>,
-    /// Whether the next attempt is a resend.
-    was_sent: bool,
+    /// The attempts that were started. Unless it is 0, the next one is a resend.
+    attempt_count: u64,
 }
 
 /// One attempt of a [`Commit`], from [`Commit::start_attempt`].
@@ -70,14 +70,14 @@ impl Commit {
             operation_count: 0,
             word_count: 0,
             open_tokens: SmallVec::new(),
-            was_sent: false,
+            attempt_count: 0,
         }
     }
 
     /// As [`Self::with_id`], for an `id` that may have been sent, for example before a crash. `since`
     /// and the operations must be those of the first attempt.
     pub fn resume(id: impl AsRef<[u8]>, since: Option<Lsn>) -> Self {
-        Self { open_tokens: smallvec![Lsn(0)], was_sent: true, ..Self::with_id(id, since) }
+        Self { open_tokens: smallvec![Lsn(0)], attempt_count: 1, ..Self::with_id(id, since) }
     }
 
     /// Returns the id.
@@ -161,8 +161,13 @@ impl Commit {
         if !was_open {
             self.open_tokens.push(token);
         }
-        self.was_sent = true;
+        self.attempt_count += 1;
         CommitAttempt { token, was_open }
+    }
+
+    /// Returns a number that each [`Self::start_attempt`] raises.
+    pub fn count_attempts(&self) -> u64 {
+        self.attempt_count
     }
 
     /// Records that a node has answered `attempt` with `error`.
@@ -221,7 +226,7 @@ impl Commit {
         let request_bytes = self.check_limits()?;
         let mut failure_count = 0;
         loop {
-            let (reservation, resend_slot) = if self.was_sent {
+            let (reservation, resend_slot) = if self.attempt_count > 0 {
                 // The box keeps the future of every commit small.
                 let (reservation, slot) =
                     Box::pin(shared.reserve_resend(request_bytes, deadline)).await?;

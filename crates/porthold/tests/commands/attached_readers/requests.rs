@@ -192,6 +192,42 @@ fn a_commit_is_unknown_only_if_the_node_may_have_received_it() {
 }
 
 #[test]
+fn a_refused_request_does_not_deny_a_later_one_of_the_same_commit() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    let mut reader = attach(&workspace, "primary");
+    let session = Session::default();
+    let mut commit = Commit::new().add_i64(PageId(7), 0, 1);
+    workspace.run("fault kill primary");
+    reader.set_timeout(Duration::from_millis(20));
+    let unsent_request = reader.start_commit(&session, &mut commit).unwrap();
+    assert_eq!(reader.wait_for_completion(TIMEOUT), Some(unsent_request));
+
+    workspace.run("fault start primary");
+    reader.set_timeout(TIMEOUT);
+    let lsn = reader.commit(&session, &mut commit).unwrap();
+    let result = reader.finish_commit(unsent_request, &session, &mut commit);
+    assert!(matches!(result, Err(Error::Unknown(_))), "{result:?}");
+    assert_eq!(reader.commit(&session, &mut commit), Ok(lsn));
+    assert_eq!(read_number(&mut reader, &session, 7), Ok(1));
+}
+
+#[test]
+fn reads_a_database_whose_log_is_still_empty() {
+    let workspace = Workspace::start_cluster("--replicas 1 --no-primary");
+    let mut reader = attach(&workspace, "replica-0");
+    reader.set_timeout(Duration::from_secs(20));
+    let session = Session::default();
+    let snapshot = reader.snapshot(&session, Position::Latest).unwrap();
+    assert_eq!(snapshot.lsn(), Lsn(0));
+    assert_eq!(read_number(&mut reader, &session, 7), Ok(0));
+
+    workspace.run("promote replica-0");
+    add_number(&mut reader, &session, 7, 5).unwrap();
+    cache_number(&mut reader, &session, 7, 5);
+    assert_eq!(reader.get_statistics().attach_count, 1);
+}
+
+#[test]
 fn a_reader_of_a_replica_commits_once_through_failovers() {
     let workspace = Workspace::start_cluster("--replicas 2");
     let mut reader = attach(&workspace, "replica-0");
