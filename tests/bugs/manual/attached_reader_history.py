@@ -20,7 +20,7 @@ from reader_support import build_reader
 MAX_STALENESS_MS = 2000
 # A read's checksum gives word `index` the weight `2 * index + 1`.
 TOTAL_WEIGHT = (PAGE_SIZE // 8) ** 2
-FAULTS = "restart,restart,cold,stop,kill,pause,isolate,lag,wipe,resize,resize,promote,log,page"
+FAULTS = "restart,restart,cold,stop,kill,pause,isolate,lag,skip,wipe,resize,resize,promote,log,page"
 REPAIRS = {"stop": "start", "kill": "start", "pause": "resume", "isolate": "heal"}
 
 
@@ -34,6 +34,11 @@ def inject_fault(nodes, fault, generator):
         nodes.run_command("fault", "lag", generator.choice(["replica-1", "page-0"]))
         time.sleep(generator.uniform(0.2, 4.5))
         nodes.run_command("fault", "lag", "--bytes", "0B")
+    elif fault == "skip":
+        # The horizon passes the replica once the pins have moved on, so its replay skips.
+        nodes.run_command("fault", "isolate", "replica-1")
+        time.sleep(12)
+        nodes.run_command("fault", "heal")
     elif fault == "resize":
         nodes.try_call(compute, "CACHE.RESIZE", generator.choice(["1MiB", "2MiB", "8MiB", "64MiB"]))
     else:
