@@ -8,15 +8,13 @@
 #[path = "../../../crates/porthold-cache/src/history/global_floor.rs"]
 mod global_floor;
 #[path = "../../../crates/porthold-cache/src/history/window.rs"]
-#[allow(clippy::redundant_closure, reason = "the crate's own `prefetch_line` takes a pointer")]
 #[allow(dead_code, reason = "there is no log tail here")]
 mod window;
 mod memory {
     pub use porthold_cache::PrefaultedArray;
 
-    pub fn prefetch_line<T: Copy>(value: &T) {
-        std::hint::black_box(*value);
-    }
+    /// The timings of this experiment are therefore without prefetching.
+    pub fn prefetch_line<T>(_address: *const T) {}
 }
 
 mod structures;
