@@ -226,6 +226,13 @@ impl Node for ComputeNode {
     fn execute_command(&self, command: AdminCommand) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
             match command {
+                // It would fence the primary, and then exit.
+                AdminCommand::Promote if self.health.is_stopping() => {
+                    let name = &self.compute.config().identity.name;
+                    return Err(Error::Invalid(format!(
+                        "cannot promote {name}: it is shutting down"
+                    )));
+                }
                 AdminCommand::Promote => {
                     self.compute.promote(Deadline::now() + PROMOTE_TIMEOUT).await?
                 }

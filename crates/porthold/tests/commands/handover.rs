@@ -139,6 +139,25 @@ fn stopping_replica_is_not_ready_but_serves_until_the_handover_timeout() {
 }
 
 #[test]
+fn stopping_replica_refuses_promotion_and_the_primary_keeps_its_role() {
+    // Neither the previous owner nor the page service sends a page, so the handover stays open.
+    let workspace = Workspace::start_cluster(
+        "--replicas 2 --fetch-delay 100ms --peer-delay 10s --set handover_timeout=60s",
+    );
+    let names = ["replica-0", "replica-1"];
+    wait_until_settled(&workspace, &names);
+    count_owner_misses(&workspace, &names);
+    workspace.run("fault pause page-0 page-1");
+    let admin_address = workspace.get_address("replica-1", "admin_address");
+    let _stop = workspace.spawn("fault stop replica-1");
+    wait_until(|| send_http_get(&admin_address, "/ready", None).0 == 503);
+    workspace.assert_refused("promote replica-1", "cannot promote replica-1: it is shutting down");
+    workspace.run("fault kill replica-1");
+    workspace.run("fault resume");
+    workspace.commit_addition("primary", 7000, 5);
+}
+
+#[test]
 fn prewarm_loads_few_pages_that_other_replicas_own() {
     let workspace =
         Workspace::start_cluster(&format!("--replicas 2 --set warm_restart=false {FETCH_DELAY}"));
