@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_cache::CacheStatus;
+use porthold_config::ClusterConfig;
 use porthold_core::{PageId, Result};
 use porthold_net::run_blocking;
 use tokio::time::{Instant, sleep};
@@ -18,6 +19,18 @@ use crate::prewarm::list::decode_list;
 
 const WARMING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the pages of each of `lists`, except those that cannot be decoded.
+fn decode_valid_lists(cluster: &ClusterConfig, lists: &[(usize, HotList)]) -> Vec<Vec<PageId>> {
+    let mut page_lists = Vec::new();
+    for (sender_index, list) in lists {
+        match decode_list(cluster, &list.bytes) {
+            Ok(pages) => page_lists.push(pages),
+            Err(error) => tracing::warn!(sender_index, %error, "ignoring a replica's hot list"),
+        }
+    }
+    page_lists
+}
 
 impl Handover {
     /// Loads each list that becomes due, and ends the warming of this replica.
@@ -85,13 +98,30 @@ impl Handover {
         let cache = self.cache.clone();
         let cluster = self.cluster.clone();
         run_blocking(move || {
-            let lists = lists.iter().map(|(_, list)| decode_list(&cluster, &list.bytes));
             let is_missing = |page: &PageId| view.is_local_page(*page) && !cache.is_resident(*page);
-            let mut pages = interleave_lists(lists.collect::<Result<_>>()?, is_missing);
+            let mut pages = interleave_lists(decode_valid_lists(&cluster, &lists), is_missing);
             let CacheStatus { capacity_pages, resident_pages, .. } = cache.get_status();
             pages.truncate(capacity_pages.saturating_sub(resident_pages) + resident_pages / 2);
             Ok(pages)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use porthold_config::ClusterSpec;
+    use porthold_core::DatabaseId;
+
+    use super::*;
+    use crate::prewarm::list::encode_list;
+
+    #[test]
+    fn keeps_the_valid_lists_beside_a_malformed_one() {
+        let cluster = ClusterSpec::default().build_placeholder_config(DatabaseId(7)).unwrap();
+        let encode_page = |number| encode_list(cluster.database, &[PageId(number)]);
+        let lists = [encode_page(1), b"malformed".to_vec(), encode_page(2)]
+            .map(|bytes| (0, HotList { id: 1, is_for_warming: false, bytes: bytes.into() }));
+        assert_eq!(decode_valid_lists(&cluster, &lists), [[PageId(1)], [PageId(2)]]);
     }
 }
