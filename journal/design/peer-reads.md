@@ -39,7 +39,10 @@ An owner's hit takes 0.4 ms and its fetch up to 5 ms, or far longer under overlo
 |---|---|
 | One fixed timeout | Short, it repeats every slow fetch. Long, a paused owner costs every read that long. Not built |
 | Unacknowledged: one fetch time. Acknowledged: four | Built first. `mass-restart` made 1.40 fetches for each distinct page, mostly from abandoned reads: the asking replica's estimate lacks the owner's queue |
-| The same, but an acknowledged read waits up to 32 fetch times while the owner answers probes, and prefetches wait 100 ms | Chosen |
+| The same, but an acknowledged read waits up to 20 hedge delays while the owner answers probes, and prefetches wait 100 ms | Chosen |
+
+The hedge delay was at first the time of a fetch and at least 2 ms. On a busy machine 1 to 3% of the reads were then abandoned, which alone can exceed the goal of 0.02 fetches a query, so it is at least 5 ms.
+An owner that was cut off from only the page nodes made each miss wait the longest time, 110 ms, for the 7 s until it left the membership. It now answers from memory once its page client has no serving copy of the shard.
 
 Probes are empty frames. With real reads as probes, one in 64 steps of a distant peer would put a tenth of the queries of eight steps in the tail.
 

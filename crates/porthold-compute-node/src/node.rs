@@ -108,7 +108,7 @@ pub async fn start_node_with(
     let membership = Membership::new(&context);
     configure(&mut config);
     let peer_client = (transport.descriptor_budget().peer_connections > 0)
-        .then(|| create_peer_client(&context, membership.clone(), log.clone()));
+        .then(|| create_peer_client(&context, membership.clone(), log.clone(), pages.clone()));
     config.copy_sources.extend(peer_client.iter().flat_map(|client| client.create_sources()));
     let (relay, relay_service) = connect_relays(cluster, transport, &node.name, log.clone());
     let compute = Compute::start_with_feed(config, log.clone(), relay.clone(), pages.clone())?;

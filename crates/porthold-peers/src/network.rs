@@ -18,6 +18,11 @@ pub trait PeerNetwork: Send + Sync + 'static {
     /// Returns the replica that has recently passed `page` to this one, and so may still have it in memory.
     fn find_previous_owner(&self, page: PageId) -> Option<usize>;
 
+    /// Returns whether this compute reaches the page service's shard of `page`. It must not block.
+    fn can_fetch_page(&self, _page: PageId) -> bool {
+        true
+    }
+
     /// Opens an authenticated connection to the [`PeerServer`](crate::PeerServer) of a replica of the same
     /// database and incarnation (invariant 17). The caller bounds the wait.
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>>;

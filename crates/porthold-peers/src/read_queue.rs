@@ -11,8 +11,9 @@ use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::peer_reads::{MAX_FRAME_MESSAGES, PeerRequest};
 use tokio::time::Instant;
 
-/// The hedge delay is the time of a fetch, and at least this. A wait of that length at most doubles a miss.
-pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
+/// The hedge delay is the time of a fetch, and at least this. Most shorter silences are a scheduler's, and end
+/// before a fetch would.
+pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
 /// No query waits for a prefetch, so it is not worth a second fetch.
 const MIN_PREFETCH_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// A peer that has acknowledged a read gets this many hedge delays to fetch the page, which is enough for
@@ -20,7 +21,7 @@ const MIN_PREFETCH_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const FETCH_HEDGE_DELAYS: u32 = 2;
 /// The longest wait for a peer that answers them. Its fetch is then probably slow because the page service is,
 /// and a second one would add to that load (invariant 14).
-const MAX_HEDGE_DELAYS: u32 = 32;
+const MAX_HEDGE_DELAYS: u32 = 20;
 /// Bounds the ids from the oldest read in progress to the newest.
 const MAX_LENGTH: usize = 4096;
 

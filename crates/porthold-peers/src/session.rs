@@ -217,7 +217,9 @@ impl<'a> Session<'a> {
         let snapshot = compute.try_snapshot(Position::At(lsn)).ok()??;
         let epoch_id = lineage.locate(lsn)?.epoch_id;
         // If this compute's own miss would ask another, two that disagree could wait for each other.
-        if !request.may_fetch || client.context.network.find_owner(page).is_some() {
+        let network = &client.context.network;
+        let is_owner = network.find_owner(page).is_none();
+        if !(request.may_fetch && is_owner && network.can_fetch_page(page)) {
             let image = cache.peek_page(page, lsn);
             let outcome = image.map_or(PeerOutcome::Absent, |it| PeerOutcome::Image(it, epoch_id));
             return Some(Answer::Ready(outcome));

@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use futures::{SinkExt, StreamExt};
-use porthold_core::{DatabaseIdentity, Error, PageId, Result};
+use porthold_core::{DatabaseIdentity, Error, PageId, PageService, Result};
 use porthold_net::{
     Delay, DelayQueue, FramedConnection, FramedServiceId, LazyTimer, Transport,
     describe_connection_error,
@@ -25,16 +25,22 @@ const MAX_DELAYED_FRAMES: usize = 1024;
 
 pub(super) struct AdminPorts {
     membership: Arc<Membership>,
+    pages: Arc<dyn PageService>,
     identity: DatabaseIdentity,
     transport: Transport,
     connection_permits: Arc<Semaphore>,
 }
 
 impl AdminPorts {
-    pub(super) fn new(context: &NodeContext, membership: Arc<Membership>) -> Self {
+    pub(super) fn new(
+        context: &NodeContext,
+        membership: Arc<Membership>,
+        pages: Arc<dyn PageService>,
+    ) -> Self {
         let connection_limit = context.transport.descriptor_budget().peer_connections;
         Self {
             membership,
+            pages,
             identity: context.cluster.get_identity(),
             transport: context.transport.clone_without_redirects(),
             connection_permits: Arc::new(Semaphore::new(connection_limit)),
@@ -59,6 +65,10 @@ impl PeerNetwork for AdminPorts {
         let view = self.membership.get_view();
         let previous_owner = view.find_previous_owner(page)?;
         view.find_owner(page).is_some_and(|owner| owner.is_local).then_some(previous_owner.index)
+    }
+
+    fn can_fetch_page(&self, page: PageId) -> bool {
+        self.pages.get_applied_lsn(page).is_some()
     }
 
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>> {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use porthold_compute::Compute;
 use porthold_config::Role;
-use porthold_core::{DatabaseIdentity, LogService};
+use porthold_core::{DatabaseIdentity, LogService, PageService};
 use porthold_net::{Delay, FramedConnection, FramedService, FramedServiceId, Workers};
 use porthold_peers::{PeerClient, PeerServer, WorkerSet};
 use porthold_server::NodeContext;
@@ -25,13 +25,14 @@ pub(crate) fn create_peer_client(
     context: &NodeContext,
     membership: Arc<Membership>,
     log: Arc<dyn LogService>,
+    pages: Arc<dyn PageService>,
 ) -> Arc<PeerClient> {
     let replica_count = context.cluster.list_nodes(Role::Replica).count().max(1);
     let max_lane_count = context.transport.descriptor_budget().peer_connections / replica_count;
     let mut runtimes = context.transport.workers().list_runtimes();
     runtimes.truncate(max_lane_count.max(1));
     let workers = WorkerSet { runtimes, get_current_index: Workers::get_current_index };
-    PeerClient::new(Arc::new(AdminPorts::new(context, membership)), log, workers)
+    PeerClient::new(Arc::new(AdminPorts::new(context, membership, pages)), log, workers)
 }
 
 /// Serves the peers that connect to the admin port.

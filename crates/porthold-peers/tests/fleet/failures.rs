@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use crate::fixture::{Conditions, FETCH_DELAY, Fleet, TIMER_RESOLUTION};
 
 const STALLED: Conditions = Conditions { delay: Duration::ZERO, is_stalled: true };
-const HEDGE_DELAY: Duration = FETCH_DELAY;
+const HEDGE_DELAY: Duration = Duration::from_millis(5);
 
 #[tokio::test(start_paused = true)]
 async fn absent_owner_costs_no_time_and_is_used_once_it_starts() {
@@ -70,7 +70,7 @@ async fn owner_that_pauses_during_its_fetch_is_abandoned_after_one_unanswered_pr
 
     let (duration, ()) = tokio::join!(reader.check_read(7), pause_owner);
 
-    assert_eq!(duration, 2 * FETCH_DELAY + HEDGE_DELAY + FETCH_DELAY);
+    assert_eq!(duration, 3 * HEDGE_DELAY + FETCH_DELAY);
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,7 +84,20 @@ async fn slow_fetch_of_a_responsive_owner_is_not_repeated_but_an_endless_one_is(
     assert_eq!(reader.count_fetches(), 0);
 
     owner.pages.gates().requests.hold_all();
-    assert_eq!(reader.check_read(8).await, 32 * HEDGE_DELAY + FETCH_DELAY);
+    assert_eq!(reader.check_read(8).await, 20 * HEDGE_DELAY + FETCH_DELAY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_is_cut_off_from_the_page_service_answers_from_memory() {
+    let fleet = Fleet::new();
+    let owner = fleet.start_owner(0).await;
+    let reader = fleet.start_reader(1).await;
+    owner.check_read(7).await;
+    owner.pages.gates().requests.hold_all();
+    *owner.view.is_cut_off.lock() = true;
+
+    assert_eq!(reader.check_read(7).await, Duration::ZERO);
+    assert_eq!(reader.check_read(8).await, FETCH_DELAY);
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::codec::Decoder;
 
-/// The cache's first estimate of a fetch, and so the hedge delay.
+/// The cache's first estimate of a fetch.
 pub const FETCH_DELAY: Duration = Duration::from_millis(3);
 /// Tokio rounds a timer up to this.
 pub const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
@@ -50,6 +50,8 @@ pub struct View {
     /// Otherwise every page belongs to this replica.
     pub owner: Mutex<Option<usize>>,
     pub previous_owner: Mutex<Option<usize>>,
+    /// Whether the replica knows that it cannot reach the page service.
+    pub is_cut_off: Mutex<bool>,
 }
 
 impl PeerNetwork for View {
@@ -62,6 +64,10 @@ impl PeerNetwork for View {
 
     fn find_previous_owner(&self, _page: PageId) -> Option<usize> {
         *self.previous_owner.lock()
+    }
+
+    fn can_fetch_page(&self, _page: PageId) -> bool {
+        !*self.is_cut_off.lock()
     }
 
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>> {
