@@ -27,3 +27,44 @@ network namespaces and for operators who want permissions to decide.
 a cache of its own. So both ends prove the token with an HMAC of two nonces and the socket's name.
 
 **A replica forwards commits and pins.** A reader has no runtime, so TLS, discovery and failover would have to be written again in it. The node has the client library already.
+
+## Rings were not built
+
+The first guess was that misses would need shared request and reply rings. A C program compared the two transports: a server that polls every 100 us, 128 client processes
+on one other core, requests of 128 bytes, replies of 704 bytes, and 20,000 requests a second. These are three runs on a busy Intel machine.
+
+| CPU for a request and its reply, us | Server | Client |
+|---|---|---|
+| Unix socket, with `epoll` and `ppoll` | 5.7 to 6.1 | 11.0 to 11.4 |
+| Shared slots, with a bitmap and a futex | 3.9 to 4.1 | 7.7 to 8.0 |
+
+Most of the cost is the wake-up, which both need. At the measured 0.17 requests a query, rings would save the node at most 0.35 us of about 10, and the reader 0.55 us.
+They would add a second parser of untrusted memory, and a pollable descriptor would cost more than the futex.
+
+## Measurements
+
+`payments-shared-memory` at `ff7959f7`, on 32 vCPUs of AMD EPYC, with 4 reader processes and 512 sessions. Each run had 20 s of warm-up and then four rates for 5 s each, so
+none is a whole valid run at one rate. The host stole up to 7 cores, and in the runs with over 2 the commits' p99 exceeded 20 ms. No run had a wrong answer. Figures are query p99 in ms.
+
+| Caught up, queries/s | 300,000 | 350,000 | 400,000 | 450,000 | Stolen cores |
+|---|---|---|---|---|---|
+| Run 1 | 10.0 | Failures | Failures | Failures | 7.3 |
+| Run 2 | 33.3 | Failures | Failures | Failures | 0.2 |
+| Run 3 | 8.3 | 11.1 | 49.3 | 503, with 5,747 failures | 1.9 |
+
+| 2 GiB behind, queries/s | 225,000 | 270,000 | 315,000 | 405,000 | Stolen cores |
+|---|---|---|---|---|---|
+| Run 1 | 7.3 | 8.4 | 9.3 | Failures | 2.4 |
+| Run 2 | 10.8 | 10.5 | 390 | Failures | 6.3 |
+| Run 3 | 7.2 | 8.5 | 11.1 | 248 | 0.05 |
+
+**The goal of 450,000 is missed: the limit is about 300,000.** The node is the bottleneck. It uses 3.5 to 3.8 of its 4 cores, at 0.78 to 0.82 fetches and 0.17 requests a query,
+while the readers use at most 2.1. In a profile on Intel at 300,000 a second, the node's largest costs were receiving pages (8%), filling frames (7%), and starting and completing loads (16%).
+
+Caught-up run 2 queued while the node used only 2.8 cores, with almost no stolen time. The cause was not found. Each reader process is one connection, so two of the four on one worker would explain it.
+
+**A process for each session is limited by the readers.** With 512 processes on 4 cores, in the run with 7.3 stolen cores, the p99 was 36 ms at 100,000 queries a second and 31 ms at 150,000,
+and 200,000 failed. A query cost 25 us instead of 5. The profile of 128 processes on one core is flat: a third is the kernel, mostly switching, and the rest is spread over all of the
+reader's and the load generator's code, probably as cold caches and TLBs.
+
+With an 8 GiB cache and 512 processes that each touched every huge page, the largest had 324 kB of anonymous memory and 108 kB of page tables (`examples/reader_memory.rs` of `porthold-local`).
