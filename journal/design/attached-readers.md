@@ -9,8 +9,8 @@ cache directly, and ask the node only for misses, `LATEST`, commits and pins. Th
 ## Roofline
 
 The goal is 450,000 `payments` queries a second, with 4 cores for the node and 4 for 512 readers: 8.9 us a query on each side.
-A query has 0.8 fetches, but they are the five pages of one cold account, read in one step. So only about 0.18 queries
-in one send a request: 80,000 requests a second, not 360,000. Earlier measurements put a request and its reply on a socket at 8 us
+A query has 0.8 fetches, but they are the five pages of one cold account, read in one step. So only about 18% of the
+queries send a request: 80,000 requests a second, not 360,000. Earlier measurements put a request and its reply on a socket at 8 us
 alone, and at 1.1 us in batches of 8. That is at most 1.4 us a query for both sides together.
 
 ## Decisions
@@ -61,7 +61,8 @@ none is a whole valid run at one rate. The host stole up to 7 cores, and in the 
 **The goal of 450,000 is missed: the limit is about 300,000.** The node is the bottleneck. It uses 3.5 to 3.8 of its 4 cores, at 0.78 to 0.82 fetches and 0.17 requests a query,
 while the readers use at most 2.1. In a profile on Intel at 300,000 a second, the node's largest costs were receiving pages (8%), filling frames (7%), and starting and completing loads (16%).
 
-Caught-up run 2 queued while the node used only 2.8 cores, with almost no stolen time. The cause was not found. Each reader process is one connection, so two of the four on one worker would explain it.
+Caught-up run 2 queued while the node used only 2.8 cores, with almost no stolen time. Two of the four readers on one worker would explain it. A new connection went to the worker with the fewest, the
+replica had one idle connection too, and a busy one never moves. Readers now take the workers in turn. That cause is not confirmed, and the change has not been measured.
 
 **A process for each session is limited by the readers.** With 512 processes on 4 cores, in the run with 7.3 stolen cores, the p99 was 36 ms at 100,000 queries a second and 31 ms at 150,000,
 and 200,000 failed. A query cost 25 us instead of 5. The profile of 128 processes on one core is flat: a third is the kernel, mostly switching, and the rest is spread over all of the

@@ -59,18 +59,21 @@ pub(crate) async fn accept_clients(
             continue;
         };
         let session = SessionState::new(socket.permit.get_id(), &port);
-        assign_connection(&port, (socket, session)).await;
+        let loop_index = (port.find_first_accepting_loop()..port.loops.len())
+            .min_by_key(|&index| port.loops[index].connection_count.load(Ordering::Relaxed))
+            .expect("a port has a loop");
+        assign_connection(&port, loop_index, (socket, session)).await;
     }
 }
 
-/// Hands `connection` to the event loop that has the fewest, or closes it if the port is stopping.
-pub(crate) async fn assign_connection(port: &PortState, connection: NewConnection) {
-    let (state, sender) = (port.loops.iter().zip(&port.arrivals))
-        .skip(port.find_first_accepting_loop())
-        .min_by_key(|(state, _)| state.connection_count.load(Ordering::Relaxed))
-        .expect("a port has a loop");
-    if let Some(sender) = sender.upgrade() {
-        state.connection_count.fetch_add(1, Ordering::Relaxed);
+/// Hands `connection` to the event loop with `loop_index`, or closes it if the port is stopping.
+pub(crate) async fn assign_connection(
+    port: &PortState,
+    loop_index: usize,
+    connection: NewConnection,
+) {
+    if let Some(sender) = port.arrivals[loop_index].upgrade() {
+        port.loops[loop_index].connection_count.fetch_add(1, Ordering::Relaxed);
         // It fails only after that loop has panicked.
         let _ = sender.send(connection).await;
     }

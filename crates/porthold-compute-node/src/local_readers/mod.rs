@@ -65,13 +65,21 @@ pub(crate) async fn accept_readers(
 ) {
     let mut listener = Listener::new(socket.listener, connections, None);
     let mut handshakes = FuturesUnordered::new();
+    let mut reader_count = 0;
     loop {
         tokio::select! {
             (stream, permit) = listener.accept_connection() => {
                 handshakes.push(attach_reader(stream, permit, &socket.address, &*log, &port));
             }
             Some(result) = handshakes.next() => match result {
-                Ok(connection) => assign_connection(&port, connection).await,
+                Ok(connection) => {
+                    // A reader with many sessions is never idle, so it cannot move later. Choosing by
+                    // the loops' connections, of which some are idle, would put two on one loop.
+                    let first_index = port.find_first_accepting_loop();
+                    let loop_index = first_index + reader_count % (port.loops.len() - first_index);
+                    reader_count += 1;
+                    assign_connection(&port, loop_index, connection).await;
+                }
                 Err(error) => tracing::debug!(%error, "a reader's handshake failed"),
             },
         }
