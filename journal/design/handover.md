@@ -37,3 +37,44 @@ The handover does not depend on `prewarm`. That setting was turned off in fleets
 
 A cold replica first kept loading a peer's whole list after its handover. In the `replacement` scenario that was 15,350 pages, mostly that peer's own, against 9,200 that the replica owned.
 It now loads its own pages of a list, and others into at most an eighth of its cache. From the primary's list it loads only its own, so forty cold replicas fetch each page once and not forty times.
+
+## Pacing
+
+The handover first used prewarm's pacer, which halves its rounds and sleeps when fetches or its own rounds are slow. On a machine with a load average of 150, every stopping replica then reached its 5 s timeout,
+and the fleet moved about 2,000 pages a second with 50 backoffs. The page service's congestion is the best reason to finish a transfer between replicas, so that now only grows, with 32 reads in flight.
+After a death the pages come from the page service, and the pacer applies.
+
+## Pages that were handed back
+
+`examples/scenarios/replacement.toml` replaces twelve replicas, two at a time, in under 5 s. With `route_each_step`, the first pairs cost almost no fetches, and the later ones thousands:
+
+| Second of the replacement | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Fetches, 8,000 queries/s, idle machine | 2,794 | 388 | 5,273 | 3,941 | 3,539 | 2,062 |
+| Reads that the previous owner could not answer | 62 | 144 | 1,706 | 1,847 | 544 | 163 |
+| Fetches with demotion, 4,000 queries/s, busy machine, 1,166 in the second before | 1,277 | 1,260 | 1,054 | 1,048 | 2,153 | 726 |
+| Reads that the previous owner could not answer | 229 | 233 | 458 | 502 | 241 | 229 |
+
+The wrong guess was that a replica that is still warming, and so no previous owner, lost pages to the next one. The cause was eviction. A replica owns 9,200 pages and takes 1,800 for each pair that is down, so its 15,360 frames
+are full at the fourth pair. Those pages were filed as owned and hot, and eviction recognizes a copy only when it is the oldest, so the replica's own pages went first. Each replica now demotes
+the pages of one that becomes ready. Without that, the regression test loses 206 of 2,300 pages.
+
+## Measurements
+
+The figures in `docs/replacement.md` are from before the demotion, on an idle 32-vCPU AMD EPYC with up to 1.5 cores of steal time. They did not alternate with `peer_reads = false`, and covered 10 s after the kill, not a minute.
+
+- **A zone's loss.** The eight survivors loaded 24,000 to 25,000 pages from the lists within the first second, and demand reads fetched the rest. Fetches fell from about 32,000 in that second to under 2,000 in the next.
+- **Random routing** had a p50 of 9 ms and a p99 of 20 to 36 ms before any fault, at 1 ms of CPU a query on replicas of one core. So it says nothing about the replacement, except that no query failed.
+- **The transfer is not free.** In the first two seconds with `route_each_step`, when few pages had been lost, p99 was 13.1 and 10.9 ms against 6.7. The fleet moved 37,000 to 49,000 pages a second on the threads that serve queries.
+
+`mass-restart`, three runs:
+
+| Fetches | Distinct pages | Ratio | Queries that failed from 3 s on | p99 from 5 s on, ms |
+|---|---|---|---|---|
+| 605,269 | 295,874 | 2.05 | 135 | 218 |
+| 637,690 | 289,671 | 2.20 | 1,572 | 348 |
+| 595,482 | 301,462 | 1.98 | 34 | 176 |
+
+The replicas kept 11 cores busy, and had a p50 of 6 to 14 ms before the restart. In the third run, from the second to the ninth second, 421,000 fetches were 174,000 misses of owners for their peers and 86,000 abandoned peer reads.
+Most of the rest must have gone past peers that were bypassed as silent or distant. An earlier build gave 1.40, with no failure from 2 s on, on a busy Intel machine where the replicas used 9 cores, and 1.86 to 2.31 when that was busier.
+So the ratio follows the replicas' wait for a CPU, and not the membership. One idea was not built: a longer hedge delay while the page service refuses or queues fetches, when a second fetch costs most.

@@ -43,7 +43,7 @@ pub struct Settings {
     #[serde(skip_serializing_if = "Clone::clone")]
     pub peer_reads: bool,
     /// How long a replica that shuts down keeps serving while the next owners take over its pages.
-    #[serde(with = "serde_duration", skip_serializing_if = "is_default_handover_timeout")]
+    #[serde(with = "serde_duration")]
     pub handover_timeout: Duration,
     /// The last-written structure.
     pub last_written: LastWritten,
@@ -76,10 +76,6 @@ pub struct Settings {
 
 const DEFAULT_HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
-
-fn is_default_handover_timeout(timeout: &Duration) -> bool {
-    *timeout == DEFAULT_HANDOVER_TIMEOUT
-}
 
 impl Settings {
     /// Returns the time from `SIGTERM` to a node's exit, which a longer `handover_timeout` extends.
