@@ -48,6 +48,13 @@ def write_behind_cursor(writer, open_cursor, rolls_back):
     yield cursor.close()
 
 
+def close_before_cursor(writer):
+    cursor = open_returning(writer)
+    yield writer.close()
+    del cursor
+    yield None
+
+
 def list_sequences(writer):
     """Each sequence yields the result of a call, after which another connection reads."""
     yield write_shadow_table(writer)
@@ -56,6 +63,7 @@ def list_sequences(writer):
     for open_cursor in [open_returning, open_blob]:
         for rolls_back in [False, True]:
             yield write_behind_cursor(writer, open_cursor, rolls_back)
+    yield close_before_cursor(writer)
 
 
 def record_history(writer, reader):

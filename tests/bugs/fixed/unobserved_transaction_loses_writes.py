@@ -6,6 +6,7 @@ With --control, the busy write is reset at once.
 
 import _sqlite3
 import ctypes
+import itertools
 import sqlite3
 from ctypes import CFUNCTYPE, POINTER, c_int, c_void_p
 
@@ -88,19 +89,19 @@ def main():
         reader.executescript("CREATE TABLE payments (amount UNIQUE); CREATE TABLE audit (value)")
         local = sqlite3.connect(f"{nodes.directory}/local.db", isolation_level=None)
         local.execute("CREATE TABLE requests AS SELECT 30 AS amount")
-        uri = f"file:bank?vfs=porthold&cluster={nodes.file}&role=primary".encode()
-        assert HOST.sqlite3_open_v2(uri, ctypes.byref(HANDLE), OPEN_READWRITE_URI, None) == 0
-        assert HOST.sqlite3_create_module(HANDLE, b"audited", module, None) == 0
-        run_sql("CREATE VIRTUAL TABLE temp.drafts USING audited")
-        run_sql(f"ATTACH '{nodes.directory}/local.db' AS local")
-        for remove_observer in [fail_close, fail_commit]:
+        for option, remove_observer in itertools.product([1, 0], [fail_close, fail_commit]):
+            uri = f"file:bank?vfs=porthold&cluster={nodes.file}&role=primary&autocommit_returning={option}"
+            assert HOST.sqlite3_open_v2(uri.encode(), ctypes.byref(HANDLE), OPEN_READWRITE_URI, None) == 0
+            assert HOST.sqlite3_create_module(HANDLE, b"audited", module, None) == 0
+            run_sql("CREATE VIRTUAL TABLE temp.drafts USING audited")
+            run_sql(f"ATTACH '{nodes.directory}/local.db' AS local")
             run_sql("DELETE FROM payments; BEGIN")
             remove_observer()
             write_behind_busy_write(local)
             code = try_sql("COMMIT")
             rows = reader.execute("SELECT * FROM payments ORDER BY 1").fetchall()
             if (code, rows) not in [(sqlite3.SQLITE_OK, [(20,), (21,)]), (sqlite3.SQLITE_PERM, [])]:
-                failed_cases.append((remove_observer.__name__, code, rows))
+                failed_cases.append((option, remove_observer.__name__, code, rows))
         # With the trace callback unchanged, each write has its end event, so nothing is refused.
         run_sql("DELETE FROM payments; BEGIN")
         fail_commit()

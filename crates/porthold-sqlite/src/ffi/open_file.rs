@@ -611,12 +611,15 @@ impl OpenFile {
     }
 
     fn check_transaction(&self) -> VfsResult<()> {
+        let connection = self.get_connection();
         if self.session.pipeline.is_none()
             && self.get_tracer().is_some_and(|tracer| tracer.may_have_missed_write())
+            // With this option, a cursor that outlives `sqlite3_close` commits as on a local file.
+            && (!self.session.options.allows_autocommit_returning || connection.is_commit_explicit())
         {
             return Err(VfsError::Refused(UNOBSERVED_WRITE_REASON.into()));
         }
-        self.get_connection().check_other_databases(self.object)
+        connection.check_other_databases(self.object)
     }
 
     pub fn commit_changes(&mut self) -> VfsResult<()> {

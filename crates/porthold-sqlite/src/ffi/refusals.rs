@@ -158,6 +158,12 @@ impl RawConnection {
         self.has_attached_database() && self.list_running_writes().any(|write| write.is_busy())
     }
 
+    /// Returns whether the commit in progress is that of a `COMMIT` or `RELEASE`, which SQLite fails
+    /// beside a running write. With `SQLITE_ENABLE_API_ARMOR`, a closed connection lists no statement.
+    pub fn is_commit_explicit(self) -> bool {
+        self.list_running_statements().next().is_some() && !self.has_running_write()
+    }
+
     pub fn has_running_write(self) -> bool {
         self.list_running_writes().next().is_some()
     }
