@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::TlsSession;
 use super::keys::{KeySchedule, Keys};
-use super::session::Negotiation;
+use super::session::{HEADER_BYTES, Negotiation};
 
 /// A handshake message has at most 64 KiB, and the rest leaves room for its records' headers.
 const MAX_INPUT_BYTES: usize = 80 << 10;
@@ -23,22 +23,15 @@ enum Connection {
     Server(UnbufferedServerConnection),
 }
 
-/// What a handshake has produced.
-#[derive(Default)]
-struct Outputs {
-    /// Records that are not sent yet.
-    flight: Vec<u8>,
-    /// What the peer sent right behind its last message.
-    plaintext: Vec<u8>,
-    has_peer_closed: bool,
-}
-
 /// One end of a handshake in progress.
 pub(crate) struct Handshake {
     connection: Connection,
     /// Received bytes that rustls has not released.
     input: Vec<u8>,
-    outputs: Outputs,
+    /// Where the last record that rustls may read ends in `input`, which may not have all of it yet.
+    record_end: usize,
+    /// Records that are not sent yet.
+    flight: Vec<u8>,
 }
 
 impl Handshake {
@@ -48,7 +41,7 @@ impl Handshake {
     }
 
     fn new(connection: Connection) -> Box<Self> {
-        Box::new(Self { connection, input: Vec::new(), outputs: Outputs::default() })
+        Box::new(Self { connection, input: Vec::new(), record_end: 0, flight: Vec::new() })
     }
 
     pub(crate) fn get_state(&self) -> &CommonState {
@@ -68,18 +61,25 @@ impl Handshake {
             return Err(io::Error::new(ErrorKind::InvalidData, text));
         }
         self.input.reserve(READ_BYTES);
-        if self.outputs.has_peer_closed || socket.read_buf(&mut self.input).await? == 0 {
+        if socket.read_buf(&mut self.input).await? == 0 {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "the TLS handshake was cut off"));
         }
         Ok(())
     }
 
-    /// Processes every complete record. After an error, the flight has the alert that tells the peer why.
+    /// Processes the complete records of the handshake. After an error, the flight has the alert that
+    /// tells the peer why.
+    ///
+    /// rustls gets one record at a time, and none that follows the handshake. It would hand over neither
+    /// its answer to a key update nor the start of a fragmented message.
     pub(crate) fn process_input(&mut self) -> io::Result<()> {
         loop {
             match self.run_step() {
                 Ok(true) => {}
-                Ok(false) => return Ok(()),
+                Ok(false) => match self.find_next_record_end() {
+                    Some(record_end) => self.record_end = record_end,
+                    None => return Ok(()),
+                },
                 Err(error) => {
                     self.input.clear();
                     while self.get_state().wants_write() && self.run_step() == Ok(true) {}
@@ -89,17 +89,27 @@ impl Handshake {
         }
     }
 
-    /// Returns whether another step can follow without more input.
+    /// Returns `None` if the handshake is complete, or the next header has not arrived.
+    fn find_next_record_end(&self) -> Option<usize> {
+        let &[.., high, low] = self.input.get(self.record_end..)?.first_chunk::<HEADER_BYTES>()?;
+        let end = self.record_end + HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]));
+        self.get_state().is_handshaking().then_some(end)
+    }
+
+    /// Returns whether another step can follow without another record.
     fn run_step(&mut self) -> Result<bool, Error> {
+        let length = self.record_end.min(self.input.len());
+        let input = &mut self.input[..length];
         let (discarded_bytes, result) = match &mut self.connection {
             Connection::Client(connection) => {
-                self.outputs.record_status(connection.process_tls_records(&mut self.input))
+                handle_status(connection.process_tls_records(input), &mut self.flight)
             }
             Connection::Server(connection) => {
-                self.outputs.record_status(connection.process_tls_records(&mut self.input))
+                handle_status(connection.process_tls_records(input), &mut self.flight)
             }
         };
         self.input.drain(..discarded_bytes);
+        self.record_end -= discarded_bytes;
         result
     }
 
@@ -107,7 +117,7 @@ impl Handshake {
         &mut self,
         socket: &mut (impl AsyncWrite + Unpin),
     ) -> io::Result<()> {
-        socket.write_all(&std::mem::take(&mut self.outputs.flight)).await
+        socket.write_all(&std::mem::take(&mut self.flight)).await
     }
 
     /// Ends a complete handshake whose flights are sent.
@@ -123,50 +133,33 @@ impl Handshake {
             Connection::Server(connection) => (connection.dangerous_into_kernel_connection())
                 .and_then(|(secrets, schedule)| Keys::new(secrets, KeySchedule::Server(schedule))),
         };
-        let Outputs { plaintext, has_peer_closed, .. } = self.outputs;
         let keys = keys.map_err(convert_error)?;
-        // A small allocation replaces the one that held the peer's flights.
-        let partial_record = self.input.as_slice().into();
-        Ok(Box::new(TlsSession::new(keys, negotiation, plaintext, partial_record, has_peer_closed)))
+        Ok(Box::new(TlsSession::new(keys, negotiation, self.input)))
     }
 }
 
-impl Outputs {
-    /// Returns the length of the input that was released, and the result of [`Handshake::run_step`].
-    fn record_status<Data>(
-        &mut self,
-        status: UnbufferedStatus<'_, '_, Data>,
-    ) -> (usize, Result<bool, Error>) {
-        let mut discarded_bytes = status.discard;
-        let result = status.state.and_then(|state| self.record_state(state, &mut discarded_bytes));
-        (discarded_bytes, result)
-    }
-
-    fn record_state<Data>(
-        &mut self,
-        state: ConnectionState<'_, '_, Data>,
-        discarded_bytes: &mut usize,
-    ) -> Result<bool, Error> {
-        match state {
-            ConnectionState::EncodeTlsData(mut record) => {
-                if let Err(EncodeError::InsufficientSize(error)) = record.encode(&mut []) {
-                    let start = self.flight.len();
-                    self.flight.resize(start + error.required_size, 0);
-                    record.encode(&mut self.flight[start..]).expect("it has the required size");
-                }
+/// Appends any record that `status` has to `flight`. Returns the length of the input that was released,
+/// and the result of [`Handshake::run_step`].
+fn handle_status<Data>(
+    status: UnbufferedStatus<'_, '_, Data>,
+    flight: &mut Vec<u8>,
+) -> (usize, Result<bool, Error>) {
+    let result = status.state.map(|state| match state {
+        ConnectionState::EncodeTlsData(mut record) => {
+            if let Err(EncodeError::InsufficientSize(error)) = record.encode(&mut []) {
+                let start = flight.len();
+                flight.resize(start + error.required_size, 0);
+                record.encode(&mut flight[start..]).expect("it has the required size");
             }
-            ConnectionState::TransmitTlsData(transmission) => transmission.done(),
-            ConnectionState::ReadTraffic(mut traffic) => {
-                while let Some(record) = traffic.next_record().transpose()? {
-                    *discarded_bytes += record.discard;
-                    self.plaintext.extend_from_slice(record.payload);
-                }
-            }
-            ConnectionState::PeerClosed => self.has_peer_closed = true,
-            _ => return Ok(false),
+            true
         }
-        Ok(true)
-    }
+        ConnectionState::TransmitTlsData(transmission) => {
+            transmission.done();
+            true
+        }
+        _ => false,
+    });
+    (status.discard, result)
 }
 
 /// Runs the client side of a handshake with the server `name`.

@@ -9,14 +9,14 @@ use bytes::{Buf, Bytes};
 use rustls::crypto::cipher::{InboundOpaqueMessage, OutboundChunks};
 use rustls::{
     AlertDescription, ContentType, Error, HandshakeKind, InvalidMessage, NamedGroup,
-    ProtocolVersion,
+    PeerMisbehaved, ProtocolVersion,
 };
 use tokio::io::ReadBuf;
 
 use super::handshake::convert_error;
 use super::keys::{KEY_UPDATE, KeySchedule, Keys};
 
-const HEADER_BYTES: usize = 5;
+pub(super) const HEADER_BYTES: usize = 5;
 const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
 /// The limit of TLS 1.2, which is the higher one.
 const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 2048;
@@ -24,6 +24,9 @@ const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 2048;
 const MAX_WRITE_RECORDS: usize = 4;
 /// rustls's limit on a handshake message.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
+/// The most records in a row that may have no data, as in rustls. A key update is 27 bytes, and costs a
+/// key derivation before the peer has shown a token.
+pub(super) const MAX_DATALESS_RECORDS: usize = 32;
 const NEW_SESSION_TICKET_TYPE: u8 = 4;
 const KEY_UPDATE_TYPE: u8 = KEY_UPDATE[0];
 const WARNING_LEVEL: u8 = 1;
@@ -45,6 +48,8 @@ pub struct TlsSession {
     partial_record: Vec<u8>,
     /// The start of a handshake message that continues in the next record.
     partial_message: Vec<u8>,
+    /// The records since the last one with data.
+    dataless_record_count: usize,
     has_peer_closed: bool,
     /// Once it is set, every read and write fails with it.
     failure: Option<Error>,
@@ -61,25 +66,24 @@ impl std::fmt::Debug for TlsSession {
 }
 
 impl TlsSession {
-    pub(super) fn new(
-        keys: Keys,
-        negotiation: Negotiation,
-        plaintext: Vec<u8>,
-        partial_record: Vec<u8>,
-        has_peer_closed: bool,
-    ) -> Self {
-        Self {
+    /// `input` is what the peer sent right behind its last message of the handshake.
+    pub(super) fn new(keys: Keys, negotiation: Negotiation, mut input: Vec<u8>) -> Self {
+        let mut session = Self {
             keys,
             negotiation,
-            plaintext: plaintext.into(),
-            partial_record,
+            plaintext: Bytes::new(),
+            partial_record: Vec::new(),
             partial_message: Vec::new(),
-            has_peer_closed,
+            dataless_record_count: 0,
+            has_peer_closed: false,
             failure: None,
             output: VecDeque::new(),
             is_key_update_requested: false,
             has_sent_close: false,
-        }
+        };
+        let plaintext_length = session.decrypt_input(&mut input);
+        session.plaintext = Bytes::copy_from_slice(&input[..plaintext_length]);
+        session
     }
 
     /// Returns the group of the handshake's key exchange, if it had one.
@@ -161,14 +165,18 @@ impl TlsSession {
             let text = "the peer closed the connection without a TLS close_notify";
             return Poll::Ready(Err(io::Error::new(ErrorKind::UnexpectedEof, text)));
         }
-        let mut plaintext_length = 0;
-        if let Err(error) =
-            self.decrypt_records(&mut buffer.filled_mut()[start..], &mut plaintext_length)
-        {
-            self.record_failure(error);
-        }
+        let plaintext_length = self.decrypt_input(&mut buffer.filled_mut()[start..]);
         buffer.set_filled(start + plaintext_length);
         Poll::Ready(Ok(()))
+    }
+
+    /// As [`Self::decrypt_records`]. Records a failure, and returns the length of the plaintext before it.
+    fn decrypt_input(&mut self, bytes: &mut [u8]) -> usize {
+        let mut plaintext_length = 0;
+        if let Err(error) = self.decrypt_records(bytes, &mut plaintext_length) {
+            self.record_failure(error);
+        }
+        plaintext_length
     }
 
     /// Moves the plaintext of the records in `bytes` to its start, and keeps an incomplete last one.
@@ -200,6 +208,13 @@ impl TlsSession {
             let message = self.keys.decrypt_record(record)?;
             if message.typ != ContentType::Handshake && !self.partial_message.is_empty() {
                 return Err(InvalidMessage::UnexpectedMessage("a record inside a message").into());
+            }
+            if message.typ == ContentType::ApplicationData && !message.payload.is_empty() {
+                self.dataless_record_count = 0;
+            } else if self.dataless_record_count < MAX_DATALESS_RECORDS {
+                self.dataless_record_count += 1;
+            } else {
+                return Err(PeerMisbehaved::TooManyEmptyFragments.into());
             }
             match message.typ {
                 ContentType::ApplicationData => {

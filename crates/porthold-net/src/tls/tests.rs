@@ -1,7 +1,7 @@
 //! The record layer against rustls's own, through `tokio-rustls`.
 #![allow(deprecated, reason = "the product uses ring too")]
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read, Write};
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -18,6 +18,7 @@ use tokio::io::{
 use tokio::join;
 
 use super::keys::KEY_UPDATE;
+use super::session::MAX_DATALESS_RECORDS;
 use super::{Handshake, TlsSession, TlsStream, connect_tls};
 
 type Reference = tokio_rustls::TlsStream<DuplexStream>;
@@ -196,6 +197,61 @@ async fn follows_the_key_updates_of_either_end() {
             check_transfer(&mut stream, &mut reference, 4096).await;
             assert!(stream.session.keys.write_sequence < max_record_count);
         }
+    }
+}
+
+#[tokio::test]
+async fn answers_a_key_update_that_arrives_with_the_end_of_the_handshake() {
+    let configs = Configs::new(ALL_CIPHER_SUITES[0]);
+    let mut client = rustls::ClientConnection::new(configs.client.clone(), get_name()).unwrap();
+    let (mut socket, peer) = duplex(64 << 10);
+    let mut input = vec![0; 64 << 10];
+    let mut exchange_flights = async |client: &mut rustls::ClientConnection| {
+        let mut output = Vec::new();
+        while client.wants_write() {
+            client.write_tls(&mut output).unwrap();
+        }
+        socket.write_all(&output).await.unwrap();
+        let length = socket.read(&mut input).await.unwrap();
+        client.read_tls(&mut &input[..length]).unwrap();
+        client.process_new_packets().unwrap();
+    };
+    let run_client = async {
+        exchange_flights(&mut client).await;
+        client.refresh_traffic_keys().unwrap();
+        client.writer().write_all(b"a").unwrap();
+        let mut reply = [0];
+        while client.reader().read_exact(&mut reply).is_err() {
+            exchange_flights(&mut client).await;
+        }
+        assert_eq!(&reply, b"b");
+    };
+    let run_server = async {
+        let mut stream = configs.accept(peer).await;
+        assert_eq!(stream.read_u8().await.unwrap(), b'a');
+        stream.write_all(b"b").await.unwrap();
+        stream
+    };
+    join!(run_client, run_server);
+}
+
+#[tokio::test]
+async fn refuses_a_long_run_of_records_without_data() {
+    let configs = Configs::new(ALL_CIPHER_SUITES[0]);
+    let encoders: [fn(&mut TlsSession) -> Vec<u8>; 3] = [
+        |session| session.keys.update_write_key().unwrap(),
+        |session| encrypt_record(session, ContentType::ApplicationData, b""),
+        |session| encrypt_record(session, ContentType::Alert, &[1, 90]),
+    ];
+    for encode_record in encoders {
+        let (mut client, mut server) = configs.open_sessions().await;
+        let mut input = Vec::new();
+        for record_count in [MAX_DATALESS_RECORDS, MAX_DATALESS_RECORDS, MAX_DATALESS_RECORDS + 1] {
+            input.extend((0..record_count).flat_map(|_| encode_record(&mut client)));
+            input.extend(encrypt_record(&mut client, ContentType::ApplicationData, b"a"));
+        }
+        let expected = (b"aa".into(), Err(ErrorKind::InvalidData));
+        assert_eq!(read_to_end(&mut server, &input, 1000), expected);
     }
 }
 
