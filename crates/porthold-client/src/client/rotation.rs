@@ -79,7 +79,7 @@ mod tests {
             let index = rotation.select_connection(4, now, |index| index != 3).unwrap();
             assert!(batch_number == 0 || (previous_index, index) != (0, 0), "batch {batch_number}");
             batch_counts[index] += 1;
-            now += Duration::from_micros([900, 100, 100][index] + batch_number * 37 % 200);
+            now += Duration::from_micros([500, 100, 100][index] + batch_number * 37 % 200);
             rotation.record_input(index, now);
         }
         let [slow, first, second, blocked] = batch_counts;

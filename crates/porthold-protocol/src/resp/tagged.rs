@@ -31,7 +31,8 @@ pub fn parse_tagged_reply(bytes: &[u8]) -> CallResult<Option<(TaggedReply<'_>, u
         if !matches!(rest, [b'$', b'0'..=b'9', ..]) {
             return Ok(TaggedReply::Tagged(tag, split_reply(rest, 1)?));
         }
-        let length = split_number(rest, b"$")?;
+        // Its offsets have 32 bits, so a longer one is refused before it is buffered.
+        let length = u32::try_from(split_number(rest, b"$")?).map_err(|_| ParseError::Malformed)?;
         let bytes = rest.split_off(..length as usize).ok_or(ParseError::Incomplete)?;
         split_prefix(rest, b"\r\n")?;
         Ok(TaggedReply::Tagged(tag, Reply::Bulk(bytes)))
@@ -89,6 +90,7 @@ mod tests {
             "*2\r\n:\r\n+OK\r\n",
             "*2\r\n:9223372036854775808\r\n+OK\r\n",
             "*2\r\n:1\r\n$1\r\nab\r\n",
+            "*2\r\n:1\r\n$4294967296\r\n",
             "*2\r\n:1\r\n$9223372036854775808\r\n",
         ] {
             assert!(parse(text).is_err(), "{text:?}");
