@@ -79,7 +79,7 @@ fn cold_replica_loads_its_own_list_or_else_that_of_a_warm_peer() {
 
 #[test]
 fn candidate_with_a_full_cache_loads_the_pages_that_the_primary_reuses() {
-    let workspace = Workspace::start_cluster("--replicas 1 --candidates 1 --set peer_reads=false");
+    let workspace = Workspace::start_cluster("--replicas 1 --candidates 1");
     let reused_pages = 10_000..10_100;
     read_pages(&workspace, "replica-0", 0..1200);
     for indexes in [reused_pages.clone(), HOT_PAGES, reused_pages.clone()] {

@@ -25,6 +25,10 @@ impl Handover {
         while changes.changed().await.is_ok() {
             let view = Arc::clone(&self.membership.get_view());
             let previous_view = std::mem::replace(&mut old_view, view.clone());
+            // The primary hands nothing over and reads from no peer, so it needs its pages as before.
+            if view.get_local_state() == MemberState::Absent {
+                continue;
+            }
             if !view.list_members().iter().any(|it| has_become_ready(&previous_view, it)) {
                 continue;
             }
