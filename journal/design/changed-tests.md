@@ -418,3 +418,27 @@ expected in 24 of 24 runs, the fixed form passed 8 of 8, and both controls passe
 
 A reviewer who did not write it found that edit as strict, by reading. The assertion that `2c6c8ac8` removed from `locates_every_field_in_the_linked_sqlite`
 is still enforced by the test's `unwrap`. That review also found the nested `xBegin` overflow in the known issues, which reserving `(count + 3).next_multiple_of(5)` elements would cover.
+
+## Review of the test edits from `c9c73240` to `551640cc`
+
+The reviewer wrote none of them. The verdicts are from reading, except for the first three, which were [run](../leads/tester-serving-path.md).
+
+| Edit | Verdict |
+|---|---|
+| `candidate_with_a_full_cache_loads_the_pages_that_the_primary_reuses` sets `peer_reads=false` | Weaker, and restored. It hid a bug: the primary demoted its reused pages when a replica became ready |
+| The malformed tagged replies no longer include a length of 2^32 | Weaker, and restored with the parser's check. Nested arrays now parse, and `rejects_a_reply_that_does_not_answer_the_request` requires their refusal |
+| The slow connection of the rotation's test takes 900 us instead of 300 | Weaker. A link now leaves a connection only at twice the mean delay, [by design](serving-path.md), so 300 and 400 fail. It is now 500 |
+| `cold_replica_loads_its_own_list_or_else_that_of_a_warm_peer` sets `peer_reads=false` | As strict for that setting. With peer reads a replica loads few pages of other owners, which `prewarm_loads_few_pages_that_other_replicas_own` checks |
+| `holds_commits_for_the_interval_until_a_read_awaits_them` becomes two tests | As strict for the new contract, in which demand has an expiry instead of an LSN. Its four properties remain: commits are held, a waiting read releases them, demand may precede the commit, and holding resumes |
+| `a_polled_socket_returns_input_without_an_event_and_signals_it_again_afterwards` is deleted | Obsolete with `set_polled`. The pacer that replaces it has two tests |
+| The client's mock, its test of wrong replies and the `tagged_reply` fuzz target use packed replies | As strict. All five wrong replies remain, beside two new ones |
+| The checksum's test follows a running hash | Stricter. It covers the incremental update |
+| `tables_keep_the_marker_and_yield_their_space_to_the_frames` expects a constant file length | As strict. A refused table is now a hole, and must read as zeros where it had data |
+| The thread counts of replicas are tested with `peer_reads=false` | As strict. A new test has the default |
+| `max_arguments` rises by 2; the error for `FORMAT`, a row of `top`, a copy source's name and two TLS getters change | As strict. Each still compares an exact value |
+| The descriptor budget includes peer connections; chaos must draw `stop` and `replace`; a read-only token is also refused peer reads; loom has five more scenarios; `xBegin` also writes a virtual table | Stricter |
+| `scattered-steps.toml` uses peer reads instead of `route_each_step` | It has no limit of its own. Its earlier figures need `--set route_each_step=true --set peer_reads=false` |
+| `replacement.toml` no longer reserves one core for each replica | It has no limit of its own, but its replicas have more CPU time than in its earlier figures |
+| The tests of peer reads expect a hedge delay of 5 ms, and a longest wait of 20 of those instead of 32 | As strict. They follow the new constants, and still compare exact durations |
+
+The reviewer's own edits only add cases, to `returning_commits_as_on_local_file.py` and `unobserved_transaction_loses_writes.py`.

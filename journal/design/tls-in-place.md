@@ -24,5 +24,9 @@ What rustls no longer does after the handshake, and the test that covers it:
 | A new key after 2^24 records, and on request | `follows_the_key_updates_of_either_end`, `stops_writing_once_a_key_of_tls12_is_used_up` |
 | Session tickets | `a_client_resumes_with_the_ticket_that_followed_its_handshake` |
 | Alerts, truncation, replay and misplaced messages | `refuses_records_out_of_order_and_messages_out_of_place`, `returns_no_byte_of_a_changed_record_or_of_any_later_one` |
+| A key update in the same read as the last message of the handshake | `answers_a_key_update_that_arrives_with_the_end_of_the_handshake` |
+| At most 32 records in a row without data | `refuses_a_long_run_of_records_without_data` |
+
+The last two were [found in review](../leads/tester-serving-path.md). rustls now gets the handshake one record at a time, and the session gets every byte after it.
 
 A client now prefers AES-128-GCM, which is as strong as the key exchange. A stock client still gets its own first choice.

@@ -18,6 +18,8 @@
 - **That review's leads were real.** A failed `sqlite3_close` removes the observer, and a lock that `xSync` takes gets none. In both, an untraced busy write then made `COMMIT` succeed without two rows
   (`unobserved_transaction_loses_writes.py`). The array cannot be extended while SQLite walks it, so the tracer records what covers the transaction's writes. The commit is refused if the callback
   was replaced at any time without an observer, whatever removed it. An `xBegin` that also wrote another virtual table still overflowed the array after three tables, where SQLite alone needs four.
+- **That refusal lost a write**, as [its review](../../leads/tester-serving-path.md) found. `sqlite3_close_v2` removes the observer and the callback too, and with `autocommit_returning=1` an unfinished cursor commits after it,
+  where Python reports no error. With that option only a `COMMIT` or `RELEASE` is now refused, since busy writes outside a transaction already behave as on a local file.
 - **Rejected** for that, and not built: refusing each commit after a new trace callback fails correct programs. Wrapping the locks of attached files misses a file that is attached while the checks are suspended.
   A write to a real virtual table would reset `changes()`.
 - **Rejected**, and not built: `query_only` would fail the retry of `BEGIN IMMEDIATE`, and an interrupt would end the connection's other cursors.
