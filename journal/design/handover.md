@@ -21,6 +21,11 @@ Only the last was built. The watcher connects, so that the side that notices sil
 so the last one is soon not the one whose caches are warm, and a replica that has just started has none. Instead each replica announces whether it is warming or draining.
 The previous owners are the ready and the draining replicas, and the current ones the ready and the warming. Every node derives both from the present states.
 
+**A replica without `peer_reads`** at first announced itself as an owner, but loaded and acknowledged no list, so each other replica's shutdown took the whole `handover_timeout`. Acknowledging at once
+would have left its share of the pages with an owner that serves no peer. It now announces that it is absent, so those pages go to the next in rank.
+
+**A renamed replica** was listed under both names. Of two names with one address, a silent one is now hidden if the other was heard later. That needs no state, and a rename back undoes it.
+
 **A deadlock.** The first version called `watch::Receiver::wait_for` with a closure that took the directory's lock, while publishing took the two locks in the other order.
 One replica of four hung at start-up in the test of discovery. Such closures now read only the lock-free view.
 
@@ -30,6 +35,9 @@ A dead replica cannot be asked for its list, so lists must be sent beforehand. G
 through the ordinary miss path, whose copy sources ask the previous owner. Pushing images would have been a second path to prove against the log's history.
 
 Each page is listed for three successors. With one, a zone's loss (4 of 12) would leave 27% of the lost pages without a living holder of their number. With three it leaves 0.6%, and 3% with 13 of 40.
+
+**A list's limit** was at first 256 MiB, and an endless list took a replica from 56 to 753 MiB. A limit from the receiver's cache alone would refuse every list of a replica with a larger cache.
+So each replica announces its capacity, and senders truncate their lists to it. A longer list is discarded and the connection kept, because the cache may have shrunk meanwhile.
 
 The handover does not depend on `prewarm`. That setting was turned off in fleets because it made every replica load the same pages, which is the opposite of a handover.
 

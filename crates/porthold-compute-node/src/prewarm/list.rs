@@ -18,6 +18,14 @@ struct Body {
     deltas: Vec<i64>,
 }
 
+/// Returns the greatest length of a list of `page_count` pages.
+pub(crate) fn compute_max_list_bytes(page_count: usize) -> usize {
+    const MAX_VARINT_BYTES: usize = 10;
+    // The checksum, and the tag and length of `deltas`.
+    const PREFIX_BYTES: usize = FileFormat::HEADER_BYTES + size_of::<u32>() + 1 + MAX_VARINT_BYTES;
+    PREFIX_BYTES + MAX_VARINT_BYTES * page_count
+}
+
 pub(crate) fn encode_list(database: DatabaseId, pages: &[PageId]) -> Vec<u8> {
     let mut previous = 0;
     let compute_delta =

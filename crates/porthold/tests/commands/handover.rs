@@ -158,6 +158,55 @@ fn stopping_replica_refuses_promotion_and_the_primary_keeps_its_role() {
 }
 
 #[test]
+fn replica_without_peer_reads_owns_no_pages_and_delays_no_shutdown() {
+    let workspace = start_warm_fleet(&format!("{FETCH_DELAY} --set handover_timeout=20s"));
+    // A running node does not reload its settings, so only replica-2 gets this one.
+    let path = workspace.locate("porthold-data/cluster.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    assert!(text.contains("prewarm = false") && !text.contains("peer_reads"), "{text}");
+    std::fs::write(&path, text.replace("prewarm = false", "prewarm = false\npeer_reads = false"))
+        .unwrap();
+    workspace.run("fault replace replica-2");
+    retry_until_ok(|| workspace.call("replica-2", "PING"));
+    wait_until(|| sum_metrics(&workspace, &["replica-2"])["fleet_owners"] >= 2.0);
+
+    workspace.run("fault stop replica-1");
+
+    let log =
+        std::fs::read_to_string(workspace.locate("porthold-data/logs/replica-1.log")).unwrap();
+    assert!(!log.contains("will fetch the remaining pages"), "{log}");
+    wait_until_settled(&workspace, &["replica-0"]);
+    assert_eq!(count_owner_misses(&workspace, &["replica-0"]), 0.0);
+}
+
+#[test]
+fn successor_with_a_smaller_cache_gets_a_list_of_that_size_and_loads_it() {
+    let workspace =
+        Workspace::start_cluster(&format!("--replicas 2 --set prewarm=false {FETCH_DELAY}"));
+    let names = ["replica-0", "replica-1"];
+    wait_until_settled(&workspace, &names);
+    workspace.call("replica-1", "CACHE.RESIZE 1MiB").unwrap();
+    let ownership = Ownership::new(names);
+    let pages = list_pages(1600).filter(|&page| ownership.find_owner(page, |_| true) == Some(0));
+    let slices = String::from_iter(pages.map(|page| format!(" {page} 0 8")));
+    retry_until_ok(|| workspace.call("replica-0", &format!("PAGE.READ TIMEOUT 9000{slices}")));
+
+    let count_bytes = || sum_metrics(&workspace, &names[..1])["handover_sent_list_bytes_total"];
+    let measure_next_list = || {
+        let byte_count = count_bytes();
+        wait_until(|| count_bytes() > byte_count);
+        count_bytes() - byte_count
+    };
+    // This list may have been computed before the reads.
+    measure_next_list();
+    // 1 MiB holds under 128 pages, and each takes at most 4 bytes. All 800 take over 1,600 bytes.
+    wait_until(|| measure_next_list() < 600.0);
+
+    workspace.run("fault stop replica-0");
+    assert!(sum_metrics(&workspace, &names[1..])[HANDED_OVER_METRIC] > 0.0);
+}
+
+#[test]
 fn prewarm_loads_few_pages_that_other_replicas_own() {
     let workspace =
         Workspace::start_cluster(&format!("--replicas 2 --set warm_restart=false {FETCH_DELAY}"));

@@ -22,8 +22,8 @@ fn get_metric(workspace: &Workspace, name: &str, metric: &str) -> Option<f64> {
     serde_json::from_str::<serde_json::Value>(&body).unwrap()["metrics"][metric].as_f64()
 }
 
-fn start_fleet(options: &str) -> Workspace {
-    let workspace = Workspace::start_cluster(&format!("{CLUSTER} {options}"));
+fn start_fleet() -> Workspace {
+    let workspace = Workspace::start_cluster(CLUSTER);
     for name in REPLICAS {
         wait_until(|| get_metric(&workspace, name, "fleet_owners") == Some(3.0));
     }
@@ -32,7 +32,7 @@ fn start_fleet(options: &str) -> Workspace {
 
 #[test]
 fn reads_a_committed_page_from_its_owner_and_without_it_once_that_is_paused() {
-    let workspace = start_fleet("");
+    let workspace = start_fleet();
     // The hedge delay follows the time of a replica's own fetches.
     let reads = list_owned_pages(1).take(64).map(|page| format!(" {page} 0 8"));
     workspace.call("replica-1", &format!("PAGE.READ{}", String::from_iter(reads))).unwrap();
@@ -56,10 +56,12 @@ fn reads_a_committed_page_from_its_owner_and_without_it_once_that_is_paused() {
 
 #[test]
 fn asks_no_peer_when_peer_reads_is_off() {
-    let workspace = start_fleet("--set peer_reads=false");
+    let workspace = Workspace::start_cluster(&format!("{CLUSTER} --set peer_reads=false"));
+    workspace.wait_until_running("");
 
     workspace.read_number("replica-1", list_owned_pages(0).next().unwrap());
 
     assert_eq!(get_metric(&workspace, "replica-0", "cache_fetches_total"), Some(0.0));
     assert_eq!(get_metric(&workspace, "replica-1", "cache_fetches_total"), Some(1.0));
+    assert_eq!(get_metric(&workspace, "replica-1", "fleet_owners"), Some(0.0));
 }

@@ -46,14 +46,21 @@ impl Handover {
         cluster: Arc<ClusterConfig>,
         membership: Arc<Membership>,
     ) -> Self {
-        Self {
+        let handover = Self {
             cache,
             cluster,
             membership,
             loader: PacedLoader::default(),
             final_list_id: watch::Sender::default(),
             sent_list_bytes: AtomicU64::default(),
-        }
+        };
+        handover.update_list_limit();
+        handover
+    }
+
+    /// Limits each received list to the pages that the cache holds at its current size.
+    fn update_list_limit(&self) {
+        self.membership.hot_lists.set_max_received_pages(self.cache.get_status().capacity_pages);
     }
 
     /// Runs until it is cancelled.

@@ -40,6 +40,7 @@ impl Handover {
         let mut arrivals = hot_lists.subscribe();
         let mut schedule = Schedule::default();
         loop {
+            self.update_list_limit();
             changes.mark_unchanged();
             let view = Arc::clone(&self.membership.get_view());
             schedule.set_view(view.clone(), Instant::now());

@@ -76,9 +76,11 @@ impl Handover {
             let cache = self.cache.clone();
             let database = self.cluster.database;
             let view = view.clone();
+            let membership = self.membership.clone();
             let compute_lists = move || {
                 let lists = partition_pages(&view, &cache.list_hot_pages().pages);
-                BTreeMap::from_iter(lists.into_iter().map(|(index, pages)| {
+                BTreeMap::from_iter(lists.into_iter().map(|(index, mut pages)| {
+                    pages.truncate(membership.hot_lists.get_max_sent_pages(index));
                     let is_for_warming = view.get_state(index) == MemberState::Warming;
                     (
                         index,

@@ -12,9 +12,10 @@ use porthold_net::{FramedConnection, FramedService, FramedServiceId, describe_co
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Membership;
 use super::hot_lists::Outbox;
-use super::messages::{Announcement, ComputeAddress, ListChunk, MAX_MESSAGE_BYTES};
-use super::{HotList, Membership};
+use super::list_chunks::{ListAssembler, take_chunk};
+use super::messages::{Announcement, ComputeAddress, MAX_MESSAGE_BYTES};
 
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits a compute to 200 heartbeats a second in all.
@@ -27,34 +28,6 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 /// How often an announcement lists the computes, for those that are in neither's cluster file.
 const LISTING_INTERVAL: Duration = Duration::from_secs(10);
-/// A chunk must arrive as soon as a heartbeat, also beside those of all other computes.
-const MAX_CHUNK_BYTES: usize = 32 << 10;
-/// A hot list has at most 5 bytes for each page of a cache.
-const MAX_LIST_BYTES: usize = 256 << 20;
-
-/// Removes the next chunk from `rest`, the unsent part of a list.
-fn take_chunk(rest: &mut Option<HotList>) -> Option<ListChunk> {
-    let HotList { id, is_for_warming, mut bytes } = rest.take()?;
-    let chunk_bytes = bytes.split_to(bytes.len().min(MAX_CHUNK_BYTES));
-    let is_last = bytes.is_empty();
-    if !is_last {
-        *rest = Some(HotList { id, is_for_warming, bytes });
-    }
-    Some(ListChunk { id, is_for_warming, bytes: chunk_bytes, is_last })
-}
-
-/// Adds `chunk` to `buffer`, and returns the list if it is complete.
-fn append_chunk(buffer: &mut Vec<u8>, chunk: ListChunk) -> Result<Option<HotList>> {
-    let ListChunk { id, is_for_warming, bytes, is_last } = chunk;
-    if buffer.len() + bytes.len() > MAX_LIST_BYTES {
-        return Err(Error::Corrupt(format!("a hot list exceeds {MAX_LIST_BYTES} bytes")));
-    }
-    buffer.extend_from_slice(&bytes);
-    if !is_last {
-        return Ok(None);
-    }
-    Ok(Some(HotList { id, is_for_warming, bytes: std::mem::take(buffer).into() }))
-}
 
 async fn run_with_timeout<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
     let describe = |_| Error::Unavailable(format!("no progress in {CONNECTION_TIMEOUT:?}"));
@@ -95,7 +68,7 @@ impl Membership {
         connection.codec_mut().max_body_bytes = MAX_MESSAGE_BYTES;
         send_message(&mut connection, &self.get_local_address()).await?;
         let name = self.directory.lock().get_node(index).name.clone();
-        let mut list_buffer = Vec::new();
+        let mut assembler = ListAssembler::default();
         let mut interval = MIN_HEARTBEAT_INTERVAL;
         loop {
             let announcement = self.receive_announcement(index, &mut connection, interval).await?;
@@ -106,10 +79,13 @@ impl Membership {
                     announcement.name
                 )));
             }
+            // Before the state, whose change makes this replica compute a list for the other.
+            self.hot_lists.record_max_sent_pages(index, announcement.max_list_pages as usize);
             self.record_state(index, announcement.state());
             self.hot_lists.record_acknowledgement(index, announcement.loaded_list_id);
             if let Some(chunk) = announcement.list_chunk
-                && let Some(list) = append_chunk(&mut list_buffer, chunk)?
+                && let Some(list) =
+                    assembler.append_chunk(chunk, self.hot_lists.get_max_received_pages())
             {
                 self.hot_lists.record_list(index, list);
             }
@@ -192,6 +168,7 @@ impl Membership {
                 computes: Vec::new(),
                 interval_ms: interval.as_millis() as u32,
                 loaded_list_id,
+                max_list_pages: self.hot_lists.get_max_received_pages() as u64,
                 list_chunk: take_chunk(&mut unsent_list),
             };
             if now >= next_listing_at {
@@ -206,24 +183,6 @@ impl Membership {
                     _ = changes.wait_for(|()| self.get_local_state() != state) => {}
                 }
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reassembles_lists_of_every_length_from_their_chunks() {
-        let mut buffer = Vec::new();
-        for length in [0, 1, MAX_CHUNK_BYTES, 2 * MAX_CHUNK_BYTES + 1] {
-            let bytes = (0..length).map(|index| (index % 251) as u8).collect();
-            let list = HotList { id: 7, is_for_warming: true, bytes };
-            let mut rest = Some(list.clone());
-            let chunks = std::iter::from_fn(|| take_chunk(&mut rest));
-            let lists = chunks.filter_map(|chunk| append_chunk(&mut buffer, chunk).unwrap());
-            assert_eq!(Vec::from_iter(lists), [list]);
         }
     }
 }

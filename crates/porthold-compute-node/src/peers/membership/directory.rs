@@ -141,12 +141,21 @@ impl Directory {
     }
 
     /// Returns the computes for clients: those of the cluster file, and the others that have answered.
+    /// A compute that was renamed is listed under its last name only.
     pub fn list_computes(&self) -> Vec<NodeConfig> {
-        let entries = self.entries.iter().filter(|entry| entry.is_known);
+        let entries = self.entries.iter().filter(|it| it.is_known && !self.is_renamed(it));
         entries
             .filter(|entry| entry.file_node.is_some() || entry.contacted_at.is_some())
             .map(|entry| entry.node.clone())
             .collect()
+    }
+
+    /// Returns whether `entry` is silent, and a compute of another name has since been at its address.
+    fn is_renamed(&self, entry: &Entry) -> bool {
+        let is_successor = |other: &Entry| {
+            other.contacted_at > entry.contacted_at && other.node.address == entry.node.address
+        };
+        entry.state.is_none() && self.entries.iter().any(|it| it.is_known && is_successor(it))
     }
 
     pub fn list_contacted_computes(&self, now: Instant) -> Vec<ComputeAddress> {
@@ -222,5 +231,27 @@ mod tests {
         assert_eq!(list_addresses(&directory), ["a:1", "c:1"]);
         directory.set_file_nodes(&nodes[..1]);
         assert_eq!(list_addresses(&directory), ["a:1"]);
+    }
+
+    #[test]
+    fn lists_a_renamed_compute_under_the_name_that_last_answered_at_its_address() {
+        let list_names = |directory: &Directory| {
+            Vec::from_iter(directory.list_computes().into_iter().map(|node| node.name))
+        };
+        let nodes = create_file();
+        let start = Instant::now();
+        let add_seconds = |count| start + Duration::from_secs(count);
+        let mut directory = Directory::new(&nodes, &nodes[0]);
+        directory.record_state(1, MemberState::Ready, start);
+        directory.record_failure(1, add_seconds(1));
+
+        directory.record_watcher(create_address("replica-9", "b"), add_seconds(2));
+        directory.record_state(2, MemberState::Ready, add_seconds(2));
+        assert_eq!(list_names(&directory), ["replica-0", "replica-9"]);
+        directory.record_failure(2, add_seconds(3));
+        assert_eq!(list_names(&directory), ["replica-0", "replica-9"]);
+
+        directory.record_state(1, MemberState::Ready, add_seconds(4));
+        assert_eq!(list_names(&directory), ["replica-0", "replica-1"]);
     }
 }

@@ -1,6 +1,8 @@
 //! The hot lists that membership connections carry between this compute and the others.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -30,6 +32,7 @@ pub(super) struct Outbox {
 struct Inbox {
     list: Option<HotList>,
     loaded_list_id: u64,
+    max_list_pages: usize,
 }
 
 /// Computes are named by [`Member::index`](super::Member::index).
@@ -38,9 +41,28 @@ pub(crate) struct HotLists {
     outboxes: Mutex<BTreeMap<usize, watch::Sender<Outbox>>>,
     inboxes: Mutex<BTreeMap<usize, Inbox>>,
     arrivals: watch::Sender<()>,
+    max_received_pages: AtomicUsize,
 }
 
 impl HotLists {
+    /// Sets the most pages that a list for this compute may have. It is announced to the senders.
+    pub(crate) fn set_max_received_pages(&self, page_count: usize) {
+        self.max_received_pages.store(page_count, Relaxed);
+    }
+
+    pub(super) fn get_max_received_pages(&self) -> usize {
+        self.max_received_pages.load(Relaxed)
+    }
+
+    /// Returns the most pages that a list for compute `index` may have.
+    pub(crate) fn get_max_sent_pages(&self, index: usize) -> usize {
+        self.inboxes.lock().get(&index).map_or(0, |inbox| inbox.max_list_pages)
+    }
+
+    pub(super) fn record_max_sent_pages(&self, index: usize, page_count: usize) {
+        self.inboxes.lock().entry(index).or_default().max_list_pages = page_count;
+    }
+
     /// Sends each of `lists` to its compute, and withdraws the lists of all others.
     pub(crate) fn publish_lists(&self, mut lists: BTreeMap<usize, HotList>) {
         let mut outboxes = self.outboxes.lock();

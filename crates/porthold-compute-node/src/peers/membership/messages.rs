@@ -37,6 +37,9 @@ pub(super) struct Announcement {
     /// The longest time until the next announcement.
     #[prost(uint32, tag = "6")]
     pub interval_ms: u32,
+    /// The most pages that a hot list from the watcher may have.
+    #[prost(uint64, tag = "7")]
+    pub max_list_pages: u64,
 }
 
 /// The next part of a [`HotList`](super::HotList). A list is sent whole before another starts.

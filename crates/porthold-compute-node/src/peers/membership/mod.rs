@@ -6,6 +6,7 @@
 mod connections;
 mod directory;
 mod hot_lists;
+mod list_chunks;
 mod messages;
 mod view;
 
@@ -34,6 +35,8 @@ pub(crate) use self::view::{Member, MemberState, View};
 pub(crate) struct Membership {
     identity: DatabaseIdentity,
     transport: Transport,
+    /// False without `peer_reads`: this compute then serves no peer and loads no hot list.
+    can_own_pages: bool,
     directory: Mutex<Directory>,
     /// Replaced under the lock of `directory`.
     view: ArcSwap<View>,
@@ -55,6 +58,7 @@ impl Membership {
         Arc::new(Self {
             identity: context.cluster.get_identity(),
             transport: context.transport.clone_without_redirects(),
+            can_own_pages: context.cluster.settings.peer_reads,
             directory: Mutex::new(Directory::new(&context.cluster.nodes, &context.node)),
             view: ArcSwap::default(),
             has_peers: AtomicBool::new(false),
@@ -96,11 +100,15 @@ impl Membership {
         self.get_view().get_local_state()
     }
 
-    /// Replaces the state that this compute announces by the result of `update`.
+    /// Replaces the state that this compute announces by the result of `update`. Without `peer_reads`
+    /// it stays [`MemberState::Absent`].
     pub(crate) fn update_local_state(&self, update: impl FnOnce(MemberState) -> MemberState) {
         let mut directory = self.directory.lock();
         let index = directory.local_index;
-        let state = update(directory.get_state(index));
+        let mut state = MemberState::Absent;
+        if self.can_own_pages {
+            state = update(directory.get_state(index));
+        }
         if directory.record_state(index, state, Instant::now()) {
             self.publish_view(&directory);
         }

@@ -7,7 +7,7 @@ use porthold_routing::ownership::Ownership;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
 pub(crate) enum MemberState {
-    /// It owns nothing: it is down, silent, loading, isolated or the primary.
+    /// It owns nothing: it is down, silent, loading, isolated or the primary, or has no `peer_reads`.
     Absent = 0,
     /// It owns its pages, and is still loading them from their previous owners.
     Warming = 1,
