@@ -22,8 +22,6 @@ use crate::trace::Trace;
 const COMMANDS_PER_THREAD: u64 = 24_000;
 /// The same through the client library. See `journal/design/client-library.md`.
 const CLIENT_COMMANDS_PER_THREAD: u64 = 85_000;
-/// The same if all of them go to one replica, so that they are sent in large batches.
-const BATCHED_COMMANDS_PER_THREAD: u64 = 115_000;
 /// The same for the first threads. At low rates nearly every command is a write that wakes a worker.
 const UNBATCHED_COMMANDS_PER_THREAD: u64 = 14_000;
 const MAX_UNBATCHED_THREADS: u64 = 4;
@@ -152,7 +150,6 @@ impl LoadPlan {
             pairs.map(|(&commits, &queries)| if queries > 0 { queries } else { commits }).collect()
         };
         let (commands_per_thread, table_count) = match workload.interface {
-            Interface::Client if replicas.len() == 1 => (BATCHED_COMMANDS_PER_THREAD, 1),
             Interface::Client | Interface::SharedMemory => (CLIENT_COMMANDS_PER_THREAD, 1),
             Interface::Resp => {
                 let counts = combine_counts(&commit_counts, &query_counts);
