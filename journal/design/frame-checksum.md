@@ -16,6 +16,7 @@ The best of 200 batches, for 8 KiB in the first-level cache, on a busy Intel Eme
 | **CRC-64/NVME, with `crc-fast`** | 130 | The changed bytes |
 
 Without AVX-512, `crc-fast` multiplies 128 bits at a time. Zen 3 can multiply 256, so there a loop of our own folds the page to 128 bytes, and the library finishes.
+On a quiet Zen 3 machine, 0.4.0's checksum took 1,225 ns, the library's CRC 646, and that loop 330.
 
 A CRC is linear. A change alters it by the difference between the CRCs of the old and the new bytes, times a power of x for the bytes that follow.
 That takes one multiplication of polynomials, by a table's entry. The library's `checksum_combine` builds its factor at each call, so the cache has its own.

@@ -49,7 +49,7 @@ The series with 8 threads lost 1 to 4 cores to its host, and separated nothing. 
 
 | Change | Gain by itself |
 |---|---|
-| [A CRC-64 checks frames](frame-checksum.md) | 0.6 us of the replica with AVX-512, in the prototype. |
+| [A CRC-64 checks frames](frame-checksum.md) | 0.9 us for each fetched page on Zen 3, and 1.0 on Intel, in a microbenchmark |
 | `PAGE.READ PACKED` | Parsing and encoding fell from 8.3% of the replica's samples to about 3%, on Intel |
 | One timer for each link's deadlines | The timer of each step was 4% of the load generator's samples |
 | These three together | 185,000 to 200,000 became 216,000, and 17.9 to 19.5 us became 16.9 |
@@ -58,12 +58,28 @@ The series with 8 threads lost 1 to 4 cores to its host, and separated nothing. 
 | It spins for a node on its own machine, while its batches average 16 requests | 18 to 21% |
 | A node with reserved cores spins for 200 us after a batch of 16 | 3 to 6%, for the variant above |
 | The node prefetches the frames of a whole batch before it executes the first read | 0.2 to 0.8 us in four pairs on busy machines, which is within their noise |
-| Nine load threads at 250,000/s, not 13 | Not measured alone. With over ten, each page node gets one core instead of two, and they were 92% busy |
 
 Batches reach 16 requests only when the node takes long to answer them, so neither end spins at moderate load or when idle. A spin yields to the runtime's other tasks at each turn.
 A client never spins for a remote node, whose writes do not wake it. `max_batch_delay=0` turns off both holding and spinning.
 
 [tagged-requests.md](tagged-requests.md) rejected a binary protocol for saving 1 us of 26. The packed read saves about as much of 15, at both ends, and is one argument of an existing command.
+
+## Result (97556bc0)
+
+The goal is missed. [The table](../../docs/performance.md#the-main-job) has the runs, on a slower Zen 3 host than those above. 0.4.0 saturated at 164,000 to 173,000 queries/s there, with 21.0 to 21.9 us a query.
+One run of rising rates, with nine load threads:
+
+| Offered, thousands a second | 205 | 220 | 235 | 250 | 265 | 330 |
+|---|---|---|---|---|---|---|
+| Answered | 204 | 217 | 217 | 218 | 231 | 256 |
+| Replica, us a query | 18.5 | 17.3 | 17.5 | 17.5 | 16.5 | 15.0 |
+| Fetches a query | 0.91 | 0.89 | 0.87 | 0.84 | 0.82 | 0.81 |
+
+That is 1.3 times 0.4.0 at a similar number of fetches. I did not explain the last two columns: the warmer cache accounts for only a part, and a generator that is busy dropping queries may send larger batches.
+If so, a longer hold near saturation is the next thing to try. The other lead is the miss path, since a replica that serves only misses takes 12 us for each on these machines. My one profile of a replica on Zen 3 failed to record.
+
+I also lowered the number of load threads, believing that 250,000/s would start 13 and leave each page node one core. It starts 10, because pinned threads are a quarter fewer.
+I saw that only in these runs, and restored the old number. So the table's runs had one or two threads fewer than the default, and the first series suggests that this cost them up to 7%.
 
 ## Moderate load: not solved
 

@@ -30,3 +30,6 @@ What rustls no longer does after the handshake, and the test that covers it:
 The last two were [found in review](../leads/tester-serving-path.md). rustls now gets the handshake one record at a time, and the session gets every byte after it.
 
 A client now prefers AES-128-GCM, which is as strong as the key exchange. A stock client still gets its own first choice.
+
+The change was not measured by itself. With [the others of its time](serving-path.md), a Zen 3 replica took 22.6 us a query at 160,000/s with TLS, and missed the p99 of 10 ms.
+At 140,000/s it met it in two runs of three. In the only profile, on Intel, the cipher was 10% of the replica's samples, and all copies in user space were 6.5%, as without TLS.
