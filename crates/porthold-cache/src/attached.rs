@@ -57,21 +57,31 @@ impl Cache {
 }
 
 /// Another process's cache. No method makes a system call, waits or panics, whatever that process does
-/// meanwhile. A forked child may use its parent's.
+/// meanwhile. A forked child may use its parent's, and clones share one mapping.
+#[derive(Clone)]
 pub struct AttachedCache {
     pub(crate) table: Arc<FrameTable>,
 }
 
-impl UsageRecorder for &AttachedCache {
+/// Records reads as hints, since the frames' headers are read-only.
+#[derive(Clone, Copy)]
+struct HintRecorder;
+
+impl UsageRecorder for HintRecorder {
     #[inline(always)]
     fn record_read(self, table: &FrameTable, frame: FrameId, header: &FrameHeader) {
         table.record_hint(frame, header);
     }
 
     #[inline(always)]
-    fn is_owner_unchanged(self) -> bool {
-        !self.has_owner_exited()
+    fn is_owner_unchanged(self, table: &FrameTable) -> bool {
+        !has_owner_exited(&table.control)
     }
+}
+
+#[inline(always)]
+fn has_owner_exited(control: &ControlBlock) -> bool {
+    control.owner_futex.get() & ControlBlock::FUTEX_OWNER_DIED != 0
 }
 
 impl AttachedCache {
@@ -92,7 +102,7 @@ impl AttachedCache {
     /// Returns whether the owner has died, or dropped its cache. Every read then misses.
     #[inline(always)]
     pub fn has_owner_exited(&self) -> bool {
-        self.table.control.owner_futex.get() & ControlBlock::FUTEX_OWNER_DIED != 0
+        has_owner_exited(&self.table.control)
     }
 
     /// Returns the visible LSN and its epoch. Returns `None` while the epoch changes, or if the owner
@@ -123,9 +133,9 @@ impl AttachedCache {
     #[inline(always)]
     pub fn is_readable(&self, lsn: Lsn) -> bool {
         let control = &self.table.control;
-        (lsn.0 >= control.horizon.get())
-            & (lsn.0 > control.gaps_end_lsn.get())
-            & (control.has_diverged.get() == 0)
+        lsn.0 >= control.horizon.get()
+            && lsn.0 > control.gaps_end_lsn.get()
+            && control.has_diverged.get() == 0
     }
 
     /// Fills `output` with the bytes of `page` from `offset`, and returns its `page_lsn`. Returns `None`,
@@ -141,12 +151,13 @@ impl AttachedCache {
         output: &mut [u8],
     ) -> Option<Lsn> {
         let table = &*self.table;
-        let is_inside_page = offset.saturating_add(output.len()) <= table.page_size();
+        let is_inside_page =
+            offset.checked_add(output.len()).is_some_and(|end| end <= table.page_size());
         // Touching the file of a dead owner could raise `SIGBUS`.
         if !is_inside_page || !self.is_readable(lsn) || self.has_owner_exited() {
             return None;
         }
-        let record_lsn = FrameReader::new(table, self).read(page, lsn, offset, output)?;
+        let record_lsn = FrameReader::new(table, HintRecorder).read(page, lsn, offset, output)?;
         // The owner samples the misses itself.
         if let Some(hints) = &table.hints {
             hints.sample.record_read(page, table.control.sample_mask.get());

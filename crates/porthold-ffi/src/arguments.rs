@@ -15,21 +15,22 @@ pub fn require_pointer<T>(pointer: Option<T>, name: &str) -> Result<T> {
 }
 
 #[inline]
-fn check_array<T>(pointer: *const T, length: usize, name: &str) -> Result<()> {
-    if pointer.is_null() {
-        return Err(create_null_error(name));
-    }
-    if !pointer.is_aligned() || length > isize::MAX as usize / size_of::<T>() {
-        return Err(create_array_error(length, name));
-    }
-    Ok(())
+fn is_valid_array<T>(pointer: *const T, length: usize) -> bool {
+    !pointer.is_null() && pointer.is_aligned() && length <= isize::MAX as usize / size_of::<T>()
 }
 
+/// Accepts an array that is not valid only if its `length` is 0.
 #[cold]
-fn create_array_error(length: usize, name: &str) -> Error {
-    Error::Invalid(format!(
+fn check_empty_array(is_null: bool, length: usize, name: &str) -> Result<()> {
+    if length == 0 {
+        return Ok(());
+    }
+    if is_null {
+        return Err(create_null_error(name));
+    }
+    Err(Error::Invalid(format!(
         "{name} is misaligned, or its length={length} exceeds the address space"
-    ))
+    )))
 }
 
 /// # Safety
@@ -37,10 +38,10 @@ fn create_array_error(length: usize, name: &str) -> Error {
 /// `pointer` is null, or valid for reads of `length` elements during `'a`.
 #[inline]
 pub unsafe fn borrow_array<'a, T>(pointer: *const T, length: usize, name: &str) -> Result<&'a [T]> {
-    if length == 0 {
+    if !is_valid_array(pointer, length) {
+        check_empty_array(pointer.is_null(), length, name)?;
         return Ok(&[]);
     }
-    check_array(pointer, length, name)?;
     // SAFETY: by the checks and the caller's contract.
     Ok(unsafe { std::slice::from_raw_parts(pointer, length) })
 }
@@ -54,10 +55,10 @@ pub unsafe fn borrow_output<'a, T>(
     length: usize,
     name: &str,
 ) -> Result<&'a mut [T]> {
-    if length == 0 {
+    if !is_valid_array(pointer, length) {
+        check_empty_array(pointer.is_null(), length, name)?;
         return Ok(&mut []);
     }
-    check_array(pointer, length, name)?;
     // SAFETY: by the checks and the caller's contract.
     Ok(unsafe { std::slice::from_raw_parts_mut(pointer, length) })
 }

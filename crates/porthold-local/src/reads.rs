@@ -123,6 +123,18 @@ impl Reader {
         if let Some(page_lsn) = self.try_read(snapshot, page, offset, output) {
             return Ok(page_lsn);
         }
+        self.read_after_miss(snapshot, page, offset, output)
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn read_after_miss(
+        &mut self,
+        snapshot: Snapshot,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Result<Lsn> {
         let mut page_lsns = [Lsn(0)];
         let slice = Slice::new(page, offset, output.len());
         self.read_batch(snapshot, &[slice], output, &mut page_lsns)?;

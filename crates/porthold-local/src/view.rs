@@ -1,7 +1,6 @@
 //! The reader's view of the node's cache: hits, and how much of the log's history it has seen.
 
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 
 use porthold_cache::AttachedCache;
 use porthold_client::Slice;
@@ -18,7 +17,7 @@ const MAX_POSITION_ATTEMPTS: usize = 1000;
 #[derive(Clone, Default)]
 pub(crate) struct View {
     /// The cache of the last handshake, whose node may have exited since.
-    cache: Option<Arc<AttachedCache>>,
+    cache: Option<AttachedCache>,
     /// The highest LSN that `cache` is known to have published. Reads up to it need not load the
     /// visible LSN, which replay changes all the time.
     published_lsn: Lsn,
@@ -33,7 +32,7 @@ impl View {
             .map_err(|error| Error::Invalid(format!("cannot map the node's cache: {error}")))?;
         // The old mapping has its page tables, and clones share it.
         if !self.cache.as_ref().is_some_and(|old_cache| old_cache.is_same_cache(&cache)) {
-            self.cache = Some(Arc::new(cache));
+            self.cache = Some(cache);
             self.published_lsn = Lsn(0);
         }
         Ok(())
@@ -65,10 +64,17 @@ impl View {
     /// Returns the cache, if it has published `lsn`.
     #[inline(always)]
     fn find_cache(&mut self, lsn: Lsn) -> Option<&AttachedCache> {
-        if lsn > self.published_lsn {
-            self.observe_position();
+        if lsn > self.published_lsn && !self.observe_lsn(lsn) {
+            return None;
         }
-        self.cache.as_deref().filter(|_| lsn <= self.published_lsn)
+        self.cache.as_ref()
+    }
+
+    /// Returns whether the visible LSN has reached `lsn`.
+    #[cold]
+    #[inline(never)]
+    fn observe_lsn(&mut self, lsn: Lsn) -> bool {
+        self.observe_position() && lsn <= self.published_lsn
     }
 
     /// Returns the LSN of `position` for a session with `token`, unless only the node can choose it.

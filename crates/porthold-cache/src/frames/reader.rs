@@ -20,7 +20,7 @@ pub(crate) trait UsageRecorder: Copy {
     /// Returns whether the frames still belong to the process whose table led to them. A new owner
     /// resets their sequence numbers, so a copy counts only if this holds after it.
     #[inline(always)]
-    fn is_owner_unchanged(self) -> bool {
+    fn is_owner_unchanged(self, _table: &FrameTable) -> bool {
         true
     }
 }
@@ -119,7 +119,7 @@ impl<'a, R: UsageRecorder> FrameReader<'a, R> {
         let version = header.load_version();
         fence(Acquire);
         let is_intact =
-            (header.sequence.get() == sequence & !1) & self.recorder.is_owner_unchanged();
+            (header.sequence.get() == sequence & !1) & self.recorder.is_owner_unchanged(table);
         #[cfg(test)]
         if !is_intact {
             crate::model_checking::skip_retries();
