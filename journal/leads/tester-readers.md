@@ -22,13 +22,19 @@ Tested `porthold-local`, `libporthold`, `AttachedCache` and the node's `local_re
 | | At LSN 0, as after `up --no-primary`, every request failed: the position had no epoch | Fixed by 838de88e |
 | | A deleted cache stayed allocated while an idle reader mapped it, such as the parent of a forking engine | Fixed by 1a28f29f, which punches a hole first |
 | 7 | `SIGBUS` in a copy from a freed frame, if `/dev/shm` is full | Open: `stopped_reader_gets_sigbus` |
-| 7 | A reader can lock the cache's file | Open: `reader_locks_cache_file` |
+| 7 | A reader can lock the cache's file | Fixed by a lock file: `reader_locks_cache_file` |
 
 **`SIGBUS`.** A read fault on a hole of tmpfs allocates a page, so the fault fails when there is no space. A grace period before the hole is punched protects only
 running readers, and the library promises to install no handler. What could work is a hazard pointer: a reader stores its frame in a slot of its own, and the node leaves that
 frame allocated. That adds a store to each hit, needs a slot for each forked child, and must outlive the node. It was not built.
 
-**The lock.** Any descriptor of a file can take `flock` or a read lock on it. The node's lock must move to a file that readers do not get, which `down` must then remove too.
+**The lock.** Any descriptor of a file can take `flock` or a read lock on it. So ownership is now the lock on an empty second file, which readers never get and `down` removes.
+A write lock of `fcntl` would not do, since a reader's read lock blocks it. An abstract socket excludes only within one network namespace.
+
+Release 0.4.0 locks only the cache's file, so the node still tries that lock too. If it is held, the file has the current format and the lock file existed, the holder is a reader and is ignored.
+Otherwise the holder may write, so the node unlinks the file and creates another. That loses no page of 0.4.0, whose format would be emptied anyway.
+Two cases remain that only the lock on a node's data directory excludes: 0.4.0 between taking its lock and replacing a current header, and 0.4.0 starting after a reader has released a lock that the running node ignored.
+`down` frees the memory only with both locks, so a reader that holds one keeps the deleted file allocated until it exits.
 
 ## What held
 

@@ -24,6 +24,7 @@ pub enum LastWrittenKind {
 #[derive(Clone, Debug)]
 pub struct SharedMemoryConfig {
     /// The file, on a memory file system such as `/dev/shm`. Deleting it frees the memory.
+    /// The cache also creates an empty file, whose path is this one with `.lock` appended.
     pub path: PathBuf,
     /// The database. A file from another one is emptied.
     pub database: DatabaseId,

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
+use porthold_core::locate_lock_file;
 use rustix::fs::{FallocateFlags, Mode, OFlags, fallocate, open};
 
 use crate::Result;
@@ -20,23 +21,30 @@ pub(crate) fn remove_file(path: &Path) -> Result<()> {
     ignore_missing(fs::remove_file(path)).describe("remove", path)
 }
 
-/// Removes the shared memory file `path`, if it exists, and frees its memory unless a running node has
-/// locked it. An idle attached reader still maps the file, and would otherwise keep all of it allocated.
+/// Removes the shared memory file `path` and its lock file, if they exist, and frees its memory unless
+/// either is locked. An idle attached reader still maps the file, and would otherwise keep all of it allocated.
 pub(crate) fn remove_shared_memory(path: &Path) -> Result<()> {
-    let free_memory = || -> io::Result<()> {
-        let file = File::from(open(
-            path,
-            OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC,
-            Mode::empty(),
-        )?);
+    let lock_path = locate_lock_file(path);
+    let open_locked_file = |path: &Path| -> io::Result<File> {
+        let flags = OFlags::RDWR | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = File::from(open(path, flags, Mode::empty())?);
         file.try_lock()?;
+        Ok(file)
+    };
+    let free_memory = || -> io::Result<()> {
+        let _lock_file = match open_locked_file(&lock_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        let file = open_locked_file(path)?;
         // Truncation would raise `SIGBUS` in a reader that was stopped inside a copy.
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         Ok(fallocate(&file, flags, 0, file.metadata()?.len())?)
     };
     // After a failure, the memory is freed with the file's last mapping.
     let _ = free_memory();
-    remove_file(path)
+    remove_file(path)?;
+    remove_file(&lock_path)
 }
 
 /// Removes `path` recursively, if it exists.

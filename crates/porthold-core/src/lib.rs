@@ -39,7 +39,7 @@ pub use ids::{CommitId, DatabaseId, Epoch, Lsn, PageId, PageRange};
 pub use incarnation::{DatabaseIdentity, Incarnation};
 pub use initial_page::fill_initial_page;
 pub use lineage::{EpochId, EpochStart, Lineage, LogPosition};
-pub use lock::lock_spinning;
+pub use lock::{locate_lock_file, lock_spinning};
 pub use log_service::{
     ChangedPages, CompactChangedPages, DEMAND_DURATION, LogFeed, LogIndex, LogService, LogStatus,
     LogWriter, PageChanges, PageChangesRequest, PageRecord, RecordSource, WriterIdentity,

@@ -1,4 +1,6 @@
-//! Locking for critical sections that last microseconds.
+//! Locking for critical sections that last microseconds, and the path of a lock file.
+
+use std::path::{Path, PathBuf};
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -18,4 +20,12 @@ pub fn lock_spinning<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
         std::hint::spin_loop();
     }
     mutex.lock()
+}
+
+/// Returns the file whose lock the owner of the shared memory file `path` holds. Attached readers get a
+/// descriptor of `path` and could lock that, but never get one of this file.
+pub fn locate_lock_file(path: &Path) -> PathBuf {
+    let mut lock_path = path.as_os_str().to_owned();
+    lock_path.push(".lock");
+    lock_path.into()
 }

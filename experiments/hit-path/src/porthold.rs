@@ -69,6 +69,8 @@ pub async fn create_cache(page_count: u64, is_shared: bool) -> CacheHandles {
         CacheServices { pages: Arc::new(GeneratedPages), log: None, redo: Arc::new(PatchRedo) };
     let (cache, writer) = Cache::new(config, Lsn(0), services).expect("the configuration is valid");
     if is_shared {
+        let lock_path = porthold_core::locate_lock_file(path.as_ref());
+        std::fs::remove_file(lock_path).expect("the cache created the lock file");
         std::fs::remove_file(path).expect("the cache created the file");
     }
     cache.prewarm((0..page_count).map(map_rank_to_page).map(PageId), 1).await;

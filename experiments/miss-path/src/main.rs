@@ -212,6 +212,8 @@ async fn main() {
     };
     let (cache, _writer) = &Cache::new(config, Lsn(0), services).expect("the settings are valid");
     if options.shared_memory {
+        let lock_path = porthold_core::locate_lock_file(path.as_ref());
+        std::fs::remove_file(lock_path).expect("the cache created the lock file");
         std::fs::remove_file(path).expect("the cache created the file");
     }
     let mut metrics = BTreeMap::new();

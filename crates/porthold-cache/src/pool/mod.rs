@@ -11,6 +11,7 @@
 mod allocation;
 #[cfg(test)]
 mod allocation_tests;
+mod file_lock;
 mod liveness;
 mod prefault;
 mod reader_files;

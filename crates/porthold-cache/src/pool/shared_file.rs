@@ -15,14 +15,15 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 
 use porthold_core::{EpochId, FileFormat, LogPosition, Lsn};
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::FallocateFlags;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::file_lock::{FileLock, open_locked_file};
 use crate::config::{CacheConfig, INITIAL_MEMORY_BYTES, SharedMemoryConfig};
 use crate::frames::state::MAX_SAVED_GENERATION;
 use crate::frames::{FrameHeader, FrameRegions};
@@ -82,9 +83,7 @@ impl FrameLayout {
 /// An open file, locked for this process.
 pub(super) struct SharedFile {
     file: Arc<File>,
-    /// A second, unmapped description of the file. A lock on `file` would last as long as its
-    /// mappings, which the kernel may tear down after a killed process has been reaped.
-    _lock: File,
+    _lock: FileLock,
     markers: Region,
     layout: FrameLayout,
     /// Seeds every checksum, so that data from another database, layout or boot fails it.
@@ -125,21 +124,8 @@ impl SharedFile {
         max_frame_count: usize,
         capacity_bytes: u64,
     ) -> io::Result<(Self, Option<Marker>)> {
-        let file = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .mode(0o600)
-            .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
-            .open(&config.path)?;
+        let (file, lock) = open_locked_file(&config.path, FORMAT)?;
         let metadata = file.metadata()?;
-        // Shared memory directories are writable by everyone.
-        if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o077 != 0 {
-            return Err(io::Error::other("the file is not private to this user"));
-        }
-        let lock = reopen_read_only(&file)?;
-        lock.try_lock()?;
         let file = Arc::new(file);
         let empty_file = || punch_hole(&file, 0..metadata.len());
         if count_available_bytes(&file)? < capacity_bytes {
