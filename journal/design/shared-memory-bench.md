@@ -22,6 +22,21 @@ The check is that of the other interfaces. A table of atomics holds each session
 and its counts of started and ended commits, so a query still waits for its session's commits and must see them. Another word holds the highest snapshot
 that any process got from the compute, so promise P3 is checked across processes.
 
+## Idle processes
+
+With `reader_processes = 512`, the readers used most of a core at 5,000 queries a second. Each woke every 20 ms to look at the clock, and sent a frame every 50 ms, mostly empty.
+A stop of the clock can only delay a request, so a process now sleeps until its request is due, and sends a frame only if it has records.
+
+These runs of 5 s had 1,000 commits a second, 1 million pages and a cache of 256 MiB, on 8 cores of a busy machine. Each version alternated three times with the first.
+
+| Version | Readers' cores | Query p50, ms |
+|---|---|---|
+| Waking every 20 ms | 0.73 to 0.76 | 0.09 to 0.12 |
+| One sleep until the request is due | 0.31 to 0.32 | 0.16 to 0.18 |
+| A sleep of over 50 ms ends 5 ms early (chosen) | 0.41 to 0.43 | 0.09 to 0.10 |
+
+Linux gives `ppoll` a slack of a thousandth of its timeout, so one sleep of 100 ms ended late, which counted as latency.
+
 ## Leaks
 
 A node's restart erases what it has leaked, and `chaos` restarts each every few seconds. So comparing a node before and after the run

@@ -21,7 +21,11 @@ use crate::payments::{Accounts, Partition, PaymentsGenerator};
 use crate::request::{Request, RequestKind, Target};
 
 /// Bounds how late a process notices that the clock runs again, which it is told 50 ms ahead.
-const MAX_SLEEP_US: u64 = 20_000;
+const CLOCK_POLL_INTERVAL_US: u64 = 20_000;
+/// Bounds the sleep before a request that the running clock will reach. A stop can only delay that request.
+const MAX_SLEEP_US: u64 = 500_000;
+/// Up to this timeout, the slack of a poll is the thread's default of 50 us.
+const MAX_EXACT_SLEEP_US: u64 = 50_000;
 /// Bounds how long starting queries can delay reading replies.
 const MAX_STARTS_PER_TURN: usize = 32;
 const FRAME_INTERVAL_US: u64 = 50_000;
@@ -65,6 +69,15 @@ fn attach_reader(plan: &ProcessPlan, state: &SharedState) -> Result<Reader, Erro
             result => return result,
         }
     }
+}
+
+/// Linux may end a poll late by a thousandth of its timeout, which would count as latency. So a long
+/// sleep ends early, and a short one follows.
+fn choose_sleep_us(remaining_us: u64) -> u64 {
+    if remaining_us <= MAX_EXACT_SLEEP_US {
+        return remaining_us;
+    }
+    (remaining_us - MAX_EXACT_SLEEP_US / 10).min(MAX_SLEEP_US)
 }
 
 /// A query that waits for its session's earlier commits.
@@ -127,6 +140,8 @@ impl<'a> ReaderProcess<'a> {
     }
 
     fn run_queries(mut self) -> Result<()> {
+        // The first frame says that the process has attached.
+        self.send_frame(self.sessions.get_real_us())?;
         loop {
             let mut wake_us = self.start_due_queries();
             let now_us = self.sessions.get_real_us();
@@ -136,8 +151,12 @@ impl<'a> ReaderProcess<'a> {
             }
             let record_bytes = self.sessions.frames.count_record_bytes();
             let max_record_bytes = if self.plan.is_under_chaos { 1 } else { FRAME_BYTES };
-            if record_bytes >= max_record_bytes || now_us >= self.next_frame_us {
+            if record_bytes >= max_record_bytes || self.has_output() && now_us >= self.next_frame_us
+            {
                 self.send_frame(now_us)?;
+            }
+            if self.has_output() {
+                wake_us = wake_us.min(self.next_frame_us);
             }
             if !self.deferred_queries.is_empty() {
                 wake_us = wake_us.min(self.next_commit_poll_us);
@@ -145,6 +164,10 @@ impl<'a> ReaderProcess<'a> {
             self.handle_completions(Duration::from_micros(wake_us.saturating_sub(now_us)))?;
             self.check_for_hang(now_us)?;
         }
+    }
+
+    fn has_output(&self) -> bool {
+        self.sessions.frames.count_record_bytes() > 0 || self.sessions.frames.has_unsent_frames()
     }
 
     /// The process stays until the faults are undone, so that they find it attached.
@@ -161,7 +184,7 @@ impl<'a> ReaderProcess<'a> {
         let mut now_us = self.sessions.get_real_us();
         self.release_deferred_queries(now_us);
         let interval = self.state.get_interval();
-        let idle_wake_us = now_us + MAX_SLEEP_US;
+        let idle_wake_us = now_us + CLOCK_POLL_INTERVAL_US;
         for _ in 0..MAX_STARTS_PER_TURN {
             if !self.sessions.has_free_session() {
                 self.free_since_us = None;
@@ -173,13 +196,14 @@ impl<'a> ReaderProcess<'a> {
                 continue;
             }
             let Some(request) = self.take_request() else { return idle_wake_us };
-            let mut due_us = request.scheduled_us + interval.offset_us;
             if request.scheduled_us >= interval.limit_us {
-                due_us = u64::MAX;
+                self.next_request = Some(request);
+                return idle_wake_us;
             }
+            let due_us = request.scheduled_us + interval.offset_us;
             if due_us > now_us {
                 self.next_request = Some(request);
-                return due_us.min(idle_wake_us);
+                return now_us + choose_sleep_us(due_us - now_us);
             }
             now_us = self.start_request(request, due_us, now_us);
         }
