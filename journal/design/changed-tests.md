@@ -419,7 +419,7 @@ expected in 24 of 24 runs, the fixed form passed 8 of 8, and both controls passe
 A reviewer who did not write it found that edit as strict, by reading. The assertion that `2c6c8ac8` removed from `locates_every_field_in_the_linked_sqlite`
 is still enforced by the test's `unwrap`. That review also found the nested `xBegin` overflow in the known issues, which reserving `(count + 3).next_multiple_of(5)` elements would cover.
 
-## Review of the test edits from `c9c73240` to `551640cc`
+## Review of the test edits from `c9c73240` to `9860b9fc`
 
 The reviewer wrote none of them. The verdicts are from reading, except for the first three, which were [run](../leads/tester-serving-path.md).
 
@@ -440,5 +440,7 @@ The reviewer wrote none of them. The verdicts are from reading, except for the f
 | `scattered-steps.toml` uses peer reads instead of `route_each_step` | It has no limit of its own. Its earlier figures need `--set route_each_step=true --set peer_reads=false` |
 | `replacement.toml` no longer reserves one core for each replica | It has no limit of its own, but its replicas have more CPU time than in its earlier figures |
 | The tests of peer reads expect a hedge delay of 5 ms, and a longest wait of 20 of those instead of 32 | As strict. They follow the new constants, and still compare exact durations |
+| `follow_link` asserts only in unit tests that a link is in range | As strict for loom's scenarios, which check that ordering. Elsewhere such a link is now a miss instead of a panic, as attached readers need |
+| `asks_no_peer_when_peer_reads_is_off` expects no owner instead of waiting for three; the test of hot list chunks moves | As strict. Both fetch counts remain, and so do the four lengths |
 
 The reviewer's own edits only add cases, to `returning_commits_as_on_local_file.py` and `unobserved_transaction_loses_writes.py`.

@@ -23,7 +23,7 @@ Each row is one or two runs of a release build, on a busy machine.
 | Idle CPU time | The library used at most 20 ms a second during a stall, and 10 when idle. An idle replica used 15 to 20 ms a second, as in 0.4.0, also beside 20 connections with half a record, and with pinned workers after that load |
 | CRC-64 | The AVX2 kernel, the library's kernel and the incremental update matched a bitwise CRC on 302 sizes up to 64 KiB, with three fills and random alignments |
 | A cache file of 0.4.0 | It was emptied, and 600 pages read as before. After commits to each and a warm restart, they were right with no fetch |
-| `bench chaos` with `interface=client` and TLS | 36 faults, 506,605 queries and 279,694 commits, with no violation |
+| `bench chaos` with `interface=client` and TLS | Two seeds, the second with the TLS fixes: 94 fault actions, 819,297 queries and 409,416 commits, with no violation |
 | The checker, through the library | Overwriting 300 blocks of a running replica's cache gave 7,000 wrong reads and exit code 1 |
 | Open-loop latency | Pausing the load generator for 1 s of 5 gave a p99 of 962 ms, with 21% of the queries over the limit |
 | SQLite | Trace callbacks that were set in a transaction, in an SQL function, around savepoints, before `VACUUM` and between the steps of a backup caused no refusal, with either value of `autocommit_returning` |
@@ -32,6 +32,7 @@ Each row is one or two runs of a release build, on a busy machine.
 
 - The batched submission and completion of fetches were only read, in part, and run under chaos.
 - TLS 1.2 has only its unit tests.
+- The SQLite fix with `SQLITE_ENABLE_API_ARMOR`, under which a closed connection lists no statement.
 
 ## Leads, from the source
 
