@@ -1,11 +1,15 @@
 # Peer reads, handover and the `LATEST` path
 
-**Found** at ff7959f7: no wrong page, no stale `LATEST` and no lost commit. Two smaller bugs are fixed.
+**Found** at ff7959f7: no wrong page, no stale `LATEST` and no lost commit. Six smaller bugs are fixed, one of them in part.
 
 | Bug | Fix | Test |
 |---|---|---|
 | `porthold promote` of a replica that was handing over its pages succeeded. It fenced the primary and exited, so without a candidate nothing committed until it was started again | A stopping compute refuses the promotion | `stopping_replica_refuses_promotion_and_the_primary_keeps_its_role` |
 | One malformed hot list made its receiver drop the valid lists of the same batch, and acknowledge them | Only that list is dropped | `keeps_the_valid_lists_beside_a_malformed_one` |
+| While an owner was cut off from the page nodes alone, each miss of its pages took the other replicas 110 to 119 ms, for 7 s | It answers from memory once it has detected the partition. See the lead below for the time before | `owner_that_is_cut_off_from_the_page_service_answers_from_memory` |
+| A replica with `peer_reads = false` in its own file owned pages and acknowledged no list, so each other replica's shutdown took the whole `handover_timeout` | It owns none | `replica_without_peer_reads_owns_no_pages_and_delays_no_shutdown` |
+| A hot list could have 256 MiB. An endless one took a replica with a cache of 8 MiB to 753 MiB of resident memory | The limit follows the receiver's cache. The same input now peaks at 55 MiB | `bounds_the_memory_of_an_endless_list_by_the_cache_size_and_accepts_the_next_list`, `successor_with_a_smaller_cache_gets_a_list_of_that_size_and_loads_it` |
+| A renamed replica was listed under both names in `CLUSTER.NODES` | Only the name that was last heard at the address is listed | `lists_a_renamed_compute_under_the_name_that_last_answered_at_its_address` |
 
 ## Method
 
@@ -33,8 +37,16 @@ Fetches took 8 to 15 ms, so that peers were used. Each row is one run on a busy 
 
 ## Leads
 
-- **An owner that is cut off from the page nodes alone slows every replica for 7 s**, until it is isolated. It answers probes, so each miss of its pages waits for 32 hedge delays: 110 to 119 ms with fetches of 1 to 5 ms.
-  One sequential reader fell from 266 to about 26 reads a second, too few to bypass it. No read failed. The owner could answer from memory alone while its page client lists the shard as unreachable.
-- A replica with `peer_reads = false` in its own file still owns pages and acknowledges no list, so each other replica's shutdown takes the whole `handover_timeout`.
-- A list may have 256 MiB, whatever the cache's size. An endless one raised the receiver's resident memory from 56 to 753 MiB before the connection closed. A valid one would take eight times its size to decode.
-- A renamed replica is listed under both names in `CLUSTER.NODES` until the old name leaves the cluster file. The client library's affinity was not tested with that.
+- **Until an owner detects that it is cut off from the page nodes, each miss of its pages waits 20 hedge delays**, 103 to 108 ms with fetches of 1 to 5 ms. No read fails.
+  With one sequential reader and three replicas, on a busy machine:
+
+  | Packets dropped | Runs | Slow reads | The last ended after |
+  |---|---|---|---|
+  | In both directions | 3 | 4 to 6 | 0.5 to 0.7 s |
+  | Only those from the owner | 4 | 11 to 15 | 1.7 to 2.1 s |
+
+  Detection takes the page client's silence timeout of 400 ms. In the second case a page node counted as serving again after about 1 s, which is the interval of its idle heartbeat.
+  The asking replica bypasses an owner only after 22 failed reads in a row. Bypassing after the first was not built: that replica cannot tell a partition from an owner that waits in the page service's queue,
+  and abandoned reads are what raised the fetches of `mass-restart` ([peer reads](../design/peer-reads.md)).
+  The owner can tell them apart, since a page node that owes a reply sends a frame every 100 ms. Its page client could report a shard as stalled after 200 ms without such a frame, not counting idle heartbeats. That needs a run of `mass-restart`.
+- The client library's affinity was not tested with a renamed replica.

@@ -100,6 +100,20 @@ async fn owner_that_is_cut_off_from_the_page_service_answers_from_memory() {
     assert_eq!(reader.check_read(8).await, FETCH_DELAY);
 }
 
+/// A known issue: see `journal/leads/tester-fleet.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reader keeps waiting for the owner")]
+async fn owner_that_has_not_yet_detected_a_partition_delays_only_one_read() {
+    let fleet = Fleet::new();
+    let owner = fleet.start_owner(0).await;
+    let reader = fleet.start_reader(1).await;
+    owner.pages.gates().requests.hold_all();
+
+    let slow_count = reader.count_slow_reads(0..5).await;
+
+    assert!(slow_count <= 1, "the reader keeps waiting for the owner: slow_count={slow_count}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn overloaded_owner_is_mostly_bypassed_until_it_recovers() {
     let fleet = Fleet::new();
