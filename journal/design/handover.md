@@ -41,6 +41,9 @@ So each replica announces its capacity, and senders truncate their lists to it. 
 
 The handover does not depend on `prewarm`. That setting was turned off in fleets because it made every replica load the same pages, which is the opposite of a handover.
 
+**A list outlived its warming.** Lists were recomputed when a replica started to warm, but not when it finished. Its next process, if it started before the periodic refresh,
+took that old list for its own and loaded nothing: 552 of 2,300 pages missed in one run of the tests on two cores. The end of a warming now recomputes the lists too.
+
 ## Prewarm
 
 A cold replica first kept loading a peer's whole list after its handover. In the `replacement` scenario that was 15,350 pages, mostly that peer's own, against 9,200 that the replica owned.

@@ -20,13 +20,13 @@ const REFRESH_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(100);
 /// Replicas that start or stop together share one scan of the frames.
 const CHANGE_DELAY: Duration = Duration::from_millis(20);
 
-/// Returns whether the lists that were computed in `old_view` lack pages that move in `view`.
+/// Returns whether the lists that were computed in `old_view` lack pages that move in `view`, or are
+/// marked for a warming that has ended. That replica's next process would take them for its own.
 fn needs_new_lists(old_view: &View, view: &View) -> bool {
-    let is_new_owner = |index| old_view.get_state(index) != view.get_state(index);
+    let is_warming = |view: &View, index| view.get_state(index) == MemberState::Warming;
+    let mut owners = old_view.list_other_owners().chain(view.list_other_owners());
     view.get_local_state() != old_view.get_local_state()
-        || view
-            .list_other_owners()
-            .any(|it| it.state == MemberState::Warming && is_new_owner(it.index))
+        || owners.any(|it| is_warming(old_view, it.index) != is_warming(view, it.index))
 }
 
 impl Handover {
@@ -128,6 +128,34 @@ impl Handover {
                 _ = arrivals.changed() => {}
                 _ = final_list_id.changed() => {}
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use MemberState::{Absent, Draining, Ready, Warming};
+
+    use super::*;
+    use crate::peers::membership::create_view;
+
+    #[test]
+    fn lists_are_computed_again_when_a_warming_starts_or_ends() {
+        let cases = [
+            (Absent, Warming, true),
+            (Warming, Ready, true),
+            (Warming, Absent, true),
+            (Warming, Warming, false),
+            (Ready, Draining, false),
+        ];
+        for (old_state, new_state, expected) in cases {
+            let old_view = create_view(&[Ready, old_state, Ready]);
+            let view = create_view(&[Ready, new_state, Ready]);
+            assert_eq!(
+                needs_new_lists(&old_view, &view),
+                expected,
+                "{old_state:?} to {new_state:?}"
+            );
         }
     }
 }
