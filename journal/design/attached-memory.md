@@ -49,3 +49,6 @@ The goal is under 8 MB of private memory and page tables for each of 512 process
 Each is the largest process of one run. With 4 kB pages, a process that touched the whole cache would need 94 MB.
 
 A hit inside the node now follows one more pointer to the control block. The function that `experiments/hit-path` times has 210 instructions, against 206 in 0.4.0.
+On an idle AMD machine, three alternating runs of 0178e50f gave 132, 116 and 121 ns for a single uniform hit, against 82, 98 and 74, and 8.9 ns against 7.7 on one page. Batched hits
+were equal. The cause is not shown. Besides the pointer, the three tests of the header became three branches where 0.4.0 has one. `miss-path` took 1,170 to 1,276 ns on one thread
+against 1,264 to 1,315, and 2,592 to 3,018 on four against 2,658 to 3,696.

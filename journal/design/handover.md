@@ -89,3 +89,6 @@ The figures in `docs/replacement.md` are from before the demotion, on an idle 32
 The replicas kept 11 cores busy, and had a p50 of 6 to 14 ms before the restart. In the third run, from the second to the ninth second, 421,000 fetches were 174,000 misses of owners for their peers and 86,000 abandoned peer reads.
 Most of the rest must have gone past peers that were bypassed as silent or distant. An earlier build gave 1.40, with no failure from 2 s on, on a busy Intel machine where the replicas used 9 cores, and 1.86 to 2.31 when that was busier.
 So the ratio follows the replicas' wait for a CPU, and not the membership. One idea was not built: a longer hedge delay while the page service refuses or queues fetches, when a second fetch costs most.
+
+Two later pairs of runs alternated with `peer_reads = false`, after the minimum hedge delay had gone from 2 to 5 ms. [The manual](../../docs/replacement.md#measurements) has them. Peers saved 26 to 37% of the fetches and
+ended the failures a second sooner, but 1.2 to 2.2 times as many queries failed, and the later p99 was 2.6 to 4.2 times as high. They stay on, because a working set above one cache has no other remedy for Redis clients.

@@ -13,6 +13,8 @@ use crate::{DeadlineKey, DeadlineSet, EndpointSet, ErrorClass, Liveness, Request
 
 /// An id is a sequence number followed by this many bits of slab index, so it is never reused.
 const INDEX_BITS: u32 = 17;
+/// The delay of a retry after corruption, once the retry budget is empty and while a copy is untried.
+const CORRUPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_REQUESTS: usize = 1 << INDEX_BITS;
 /// The interval between the checks of an overdue request doubles up to this.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -301,6 +303,10 @@ impl<R: Request> Dispatcher<R> {
                     && (has_untried || destinations[endpoint].applied_lsn.is_none()) =>
             {
                 Some(Duration::ZERO)
+            }
+            // One damaged copy must not fail a read that the other can serve once it has reconnected.
+            ErrorClass::Transient if has_untried && matches!(error, Error::Corrupt(_)) => {
+                Some(self.router.endpoints.try_retry().unwrap_or(CORRUPT_RETRY_DELAY))
             }
             ErrorClass::Overloaded if route.options.priority == Priority::Prefetch => None,
             ErrorClass::Overloaded | ErrorClass::Transient => self.router.endpoints.try_retry(),
