@@ -84,6 +84,11 @@ impl Reader {
         self.channel.target.page_count
     }
 
+    /// Returns whether the reader maps the cache of a running node. Otherwise its next request maps one.
+    pub fn has_live_cache(&self) -> bool {
+        self.channel.view.has_live_cache()
+    }
+
     /// Sets the time limit of each later request.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.timeout = timeout;

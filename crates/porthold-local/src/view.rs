@@ -42,6 +42,10 @@ impl View {
         self.cache = None;
     }
 
+    pub fn has_live_cache(&self) -> bool {
+        self.cache.as_ref().is_some_and(|cache| !cache.has_owner_exited())
+    }
+
     pub fn position(&self) -> LogPosition {
         self.position
     }

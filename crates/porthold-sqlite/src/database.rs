@@ -1,6 +1,7 @@
 //! Handles to a database, and the process's table of open computes.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -11,17 +12,27 @@ use porthold_embed::{BlockingCompute, ClusterHandle, Compute, LEASE_DURATION, Op
 use rusqlite::Connection;
 
 use crate::Result;
+use crate::attached::{AttachedNode, FileVersion, NodeAddress};
 use crate::error::{VfsError, VfsResult};
-use crate::ffi::{self, ForkGuard};
+use crate::ffi::{self, ForkGuard, ForkSafeMutex};
 use crate::options::{ConnectionOptions, Location, UriOptions};
-use crate::store::Store;
+use crate::store::{Backend, EmbeddedCompute, Store};
 
 /// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
 const REMEMBERED_COMMIT_IDS: usize = 1024;
 
 static STORES: Mutex<Vec<Arc<StoreSlot>>> = Mutex::new(Vec::new());
 /// The targets of the `handle` parameter.
-static HANDLES: Mutex<BTreeMap<u64, Weak<Handle>>> = Mutex::new(BTreeMap::new());
+static HANDLES: ForkSafeMutex<BTreeMap<u64, Weak<Handle>>> = ForkSafeMutex::new(BTreeMap::new());
+/// They outlive their connections, so that a connection for each request costs no handshake.
+static ATTACHED_STORES: ForkSafeMutex<Vec<AttachedStore>> = ForkSafeMutex::new(Vec::new());
+
+struct AttachedStore {
+    /// The node, and the database's name in the URI.
+    key: (NodeAddress, String),
+    cluster_file_version: FileVersion,
+    store: Arc<Store>,
+}
 
 /// The open compute of one cluster.
 struct StoreSlot {
@@ -71,7 +82,10 @@ impl Database {
     /// [`Error::Cluster`](crate::Error::Cluster) if `name` is empty or longer than 64 bytes.
     pub fn new(name: &str, compute: BlockingCompute) -> Result<Self> {
         ffi::register_vfs()?;
-        let store = Store::new(name, compute, ForkGuard::new()?)?;
+        let store = Store::new(
+            name,
+            Backend::Embedded(EmbeddedCompute { compute, _fork_guard: ForkGuard::new()? }),
+        )?;
         Ok(Self::create_handle(Arc::new(store), false))
     }
 
@@ -98,6 +112,10 @@ impl Database {
     }
 
     /// Returns the compute, for its status, metrics, pins and promotion.
+    ///
+    /// # Panics
+    ///
+    /// If the database was opened with `node`, whose compute is in another process.
     pub fn compute(&self) -> &Compute {
         self.store().compute()
     }
@@ -112,10 +130,14 @@ impl Database {
 
     /// Returns the database of a new connection, which sees every commit acknowledged so far.
     pub(crate) fn resolve_uri(name: &str, options: &UriOptions) -> VfsResult<Self> {
-        let fork_guard = ForkGuard::new()?;
+        ffi::check_process()?;
         let cluster = match &options.location {
+            Location::Node { path, node_name } => {
+                let store = open_attached_store(name, path, node_name, options)?;
+                return Ok(Self::create_handle(store, options.mode == OpenMode::Replica));
+            }
             Location::Handle(id) => {
-                let handle = HANDLES.lock().get(id).and_then(Weak::upgrade);
+                let handle = HANDLES.with_lock(|handles| handles.get(id).and_then(Weak::upgrade));
                 let handle =
                     handle.ok_or_else(|| VfsError::Refused(format!("handle={id} is not open")))?;
                 check_store(&handle.store, name, options)?;
@@ -135,10 +157,10 @@ impl Database {
                 })?
             }
         };
-        let mut store = open_store(name, cluster.clone(), options, fork_guard)?;
+        let mut store = open_store(name, cluster.clone(), options, ForkGuard::new()?)?;
         let mut result = check_store(&store, name, options);
         // The check can be the request by which an older compute learns that the log was restored.
-        if store.compute().is_stopped() {
+        if store.is_stopped() {
             store = open_store(name, cluster, options, ForkGuard::new()?)?;
             result = check_store(&store, name, options);
         }
@@ -148,6 +170,9 @@ impl Database {
 
     /// Takes the role that a connection's URI asked for, until the handle is dropped.
     pub(crate) fn acquire_role(&self, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
+        if mode != OpenMode::Replica && self.store().is_attached() {
+            return Err(VfsError::Refused("node requires role=replica".into()));
+        }
         if mode != OpenMode::Replica {
             acquire_primary_role(self.store(), mode, timeout)?;
             self.handle.resign_timeout.get_or_init(|| timeout);
@@ -160,7 +185,7 @@ impl Database {
         let id = HANDLE_COUNT.fetch_add(1, Ordering::Relaxed);
         let resign_timeout = OnceLock::new();
         let handle = Arc::new(Handle { id, store, resign_timeout, is_read_only });
-        HANDLES.lock().insert(id, Arc::downgrade(&handle));
+        HANDLES.with_lock(|handles| handles.insert(id, Arc::downgrade(&handle)));
         Self { handle, connection_options: None }
     }
 }
@@ -177,7 +202,7 @@ impl Drop for Handle {
             // The compute's threads and connections are the parent's.
             return std::mem::forget(self.store.clone());
         }
-        HANDLES.lock().remove(&self.id);
+        HANDLES.with_lock(|handles| handles.remove(&self.id));
         if let Some(&timeout) = self.resign_timeout.get() {
             let mut primary_count = self.store.primary_count.lock();
             *primary_count -= 1;
@@ -254,8 +279,45 @@ fn open_store(
     }
     let compute =
         run_outside_runtime(|| BlockingCompute::start(timeout, cluster.open(OpenMode::Replica)))?;
-    let store = Arc::new(Store::new(name, compute, fork_guard)?);
+    let backend = Backend::Embedded(EmbeddedCompute { compute, _fork_guard: fork_guard });
+    let store = Arc::new(Store::new(name, backend)?);
     *open_store = Arc::downgrade(&store);
+    Ok(store)
+}
+
+/// Returns this process's attachment to `node_name`, checked as by [`check_store`].
+fn open_attached_store(
+    name: &str,
+    path: &Path,
+    node_name: &str,
+    options: &UriOptions,
+) -> VfsResult<Arc<Store>> {
+    let (address, cluster_file_version) = NodeAddress::resolve(path, node_name)?;
+    let key = (address, name.to_owned());
+    let find_store = |stores: &[AttachedStore]| {
+        let entry = stores.iter().find(|entry| entry.key == key)?;
+        (entry.cluster_file_version == cluster_file_version && !entry.store.is_stopped())
+            .then(|| entry.store.clone())
+    };
+    if let Some(store) = ATTACHED_STORES.with_lock(|stores| find_store(stores)) {
+        let result = check_store(&store, name, options);
+        // The check can be the request by which the store learns that the log was restored.
+        if !store.is_stopped() {
+            return result.map(|()| store);
+        }
+    }
+    let node = AttachedNode::attach(&key.0, options.connection.timeout)?;
+    let store = Arc::new(Store::new(name, Backend::Attached(node.into()))?);
+    check_store(&store, name, options)?;
+    // Another thread may have attached meanwhile. The replaced entries are dropped outside the lock.
+    let (store, _replaced_entries) = ATTACHED_STORES.with_lock(|stores| {
+        if let Some(store) = find_store(stores) {
+            return (store, Vec::new());
+        }
+        let replaced_entries = stores.extract_if(.., |entry| entry.key == key).collect();
+        stores.push(AttachedStore { key: key.clone(), cluster_file_version, store: store.clone() });
+        (store.clone(), replaced_entries)
+    });
     Ok(store)
 }
 
@@ -263,16 +325,17 @@ fn open_store(
 fn check_store(store: &Store, name: &str, options: &UriOptions) -> VfsResult<()> {
     store.check_name(name)?;
     // The owner of a `Database` can promote its compute directly.
-    if store.compute().get_status().is_primary {
+    if !store.is_attached() && store.compute().get_status().is_primary {
         store.lease.require();
     }
     let timeout = options.connection.timeout;
-    let latest = store.take_snapshot(Position::Latest, timeout)?;
-    let snapshot = match options.connection.position {
-        Position::At(lsn) => store.take_past_snapshot(lsn, timeout)?,
-        _ => latest,
+    let mut reader = store.open_reader()?;
+    let latest_lsn = reader.take_snapshot(Position::Latest, timeout)?;
+    let lsn = match options.connection.position {
+        Position::At(lsn) => reader.take_past_snapshot(lsn, timeout)?,
+        _ => latest_lsn,
     };
-    store.read_version(snapshot, timeout)?;
+    reader.read_version(lsn, timeout)?;
     Ok(())
 }
 

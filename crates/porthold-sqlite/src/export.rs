@@ -5,16 +5,13 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use porthold_core::{Deadline, Error, Lsn};
-use porthold_embed::ReadOptions;
+use porthold_core::{Error, Lsn};
 use tempfile::NamedTempFile;
 
 use crate::Result;
+use crate::fetch_buffer::FetchBuffer;
 use crate::layout::{BLOCK_BYTES, get_block_page};
-use crate::store::{Store, fetch_page};
-
-const CONCURRENT_READS: usize = 256;
+use crate::store::Store;
 
 /// Writes a new, durable SQLite file at `path`. After an error, nothing is at `path`.
 pub(crate) fn export_file(
@@ -37,26 +34,22 @@ pub(crate) fn export_file(
             return Err(describe(std::io::Error::other(text)).into());
         }
     }
-    let snapshot = store.take_past_snapshot(lsn, timeout)?;
-    let file_size = store.read_version(snapshot, timeout)?.view.file_size;
+    let mut reader = store.open_reader()?;
+    reader.take_past_snapshot(lsn, timeout)?;
+    let view = reader.read_version(lsn, timeout)?.view;
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let directory = parent.unwrap_or(Path::new("."));
     let file = NamedTempFile::new_in(directory).map_err(describe)?;
-    let copy_blocks = async {
-        let reads = (0..file_size.div_ceil(BLOCK_BYTES)).map(|index| async move {
-            let mut block = vec![0; (file_size - index * BLOCK_BYTES).min(BLOCK_BYTES) as usize];
-            let options = ReadOptions::new(Deadline::now() + timeout);
-            fetch_page(snapshot, (get_block_page(index), 0), &mut block, options).await?;
-            Ok::<_, Error>(block)
-        });
-        let mut blocks = stream::iter(reads).buffered(CONCURRENT_READS);
-        let mut output = BufWriter::with_capacity(1 << 20, file.as_file());
-        while let Some(block) = blocks.next().await {
-            output.write_all(&block?).map_err(describe)?;
-        }
-        output.flush().map_err(describe)
-    };
-    store.block_on_cancellable(copy_blocks, check_interrupt)??;
+    let mut output = BufWriter::with_capacity(1 << 20, file.as_file());
+    let mut fetch_buffer = FetchBuffer::default();
+    let mut block = [0; BLOCK_BYTES as usize];
+    for index in 0..view.file_size.div_ceil(BLOCK_BYTES) {
+        check_interrupt()?;
+        let block = &mut block[..(view.file_size - index * BLOCK_BYTES).min(BLOCK_BYTES) as usize];
+        fetch_buffer.read_page(&mut reader, &view, (get_block_page(index), 0), block, timeout)?;
+        output.write_all(block).map_err(describe)?;
+    }
+    output.into_inner().map_err(|error| describe(error.into_error()))?;
     store.check_running()?;
     file.as_file().sync_all().map_err(describe)?;
     file.persist_noclobber(path).map_err(|error| describe(error.error))?;

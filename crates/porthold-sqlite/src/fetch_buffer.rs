@@ -20,7 +20,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::layout::{BLOCK_BYTES, get_block_offset, get_block_page};
 use crate::prefetch::{MAX_WINDOW_BYTES, PageSource, Prefetcher};
+use crate::reader::{Source, StoreReader};
 use crate::store::{Store, fetch_page};
+use crate::view::View;
 use crate::write_set::split_into_blocks;
 
 /// The limit on the fetched images, and separately on the prefetches in flight.
@@ -68,23 +70,27 @@ impl<'a> FetchBuffer<'a> {
         self.fetches = None;
     }
 
-    /// Reads part of a page of a file of `file_size` bytes, and blocks on a miss.
+    /// Reads part of a page of the snapshot of `view`, and blocks on a miss.
     pub fn read_page(
         &mut self,
-        store: &'a Store,
-        (snapshot, file_size): (Snapshot<'a>, u64),
+        reader: &mut StoreReader<'a>,
+        view: &View,
         (page, offset): (PageId, usize),
         output: &mut [u8],
         timeout: Duration,
     ) -> Result<()> {
         self.record_read(get_block_offset(page) + offset as u64);
-        if snapshot.try_read(page, offset, output).is_some() {
+        if reader.try_read(view.lsn, page, offset, output).is_some() {
             return Ok(());
         }
+        let Source::Embedded(compute) = reader.source else {
+            return reader.read_page(view.lsn, (page, offset), output, timeout).map(drop);
+        };
+        let (store, snapshot) = (reader.store, compute.cache().snapshot_at(view.lsn)?);
         let options = ReadOptions::new(Deadline::now() + timeout);
         self.fetches.take_if(|fetches| fetches.get_lsn() != snapshot.lsn());
         let fetches = self.fetches.get_or_insert_with(|| Fetches::new(store, snapshot, options));
-        fetches.file_size = file_size;
+        fetches.file_size = view.file_size;
         fetches.options = options;
         let image = match fetches.images.get(&page) {
             Some(image) => image.clone(),

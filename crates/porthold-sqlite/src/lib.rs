@@ -23,6 +23,7 @@
 //! # }
 //! ```
 
+mod attached;
 mod database;
 mod difference;
 mod error;
@@ -36,6 +37,7 @@ mod options;
 #[doc(hidden)]
 pub mod prefetch;
 mod queue;
+mod reader;
 mod session;
 mod store;
 mod view;

@@ -20,6 +20,8 @@ pub(crate) const ATTACH_REMEDY: &str = "open this database as main and attach th
 pub(crate) enum Location {
     /// A directory of `porthold up`, or a cluster file.
     Path(PathBuf),
+    /// A compute node on this machine, of the cluster at such a path.
+    Node { path: PathBuf, node_name: String },
     /// The admin address of any node, as `host:port`.
     Address(String),
     /// A [`Database`](crate::Database) of this process.
@@ -81,6 +83,7 @@ impl UriOptions {
         let (mut locations, mut cache_size, mut lsn) = (Vec::new(), None, None);
         let (mut is_primary, mut takes_over) = (None, false);
         let (mut credentials_directory, mut uses_tls) = (None, None);
+        let mut node_name = None;
         let mut connection = ConnectionOptions {
             position: Position::Min(Lsn(0)),
             timeout: DEFAULT_TIMEOUT,
@@ -97,6 +100,7 @@ impl UriOptions {
             match key.strip_prefix(INHERITED_PREFIX).filter(|_| has_handle).unwrap_or(key) {
                 "dir" | "cluster" => locations.push(Location::Path(value.into())),
                 "address" => locations.push(Location::Address(value.clone())),
+                "node" => node_name = Some(value.clone()),
                 "credentials" => credentials_directory = Some(value.into()),
                 "tls" => uses_tls = Some(parameter.parse_flag()?),
                 "handle" => locations.push(Location::Handle(parameter.parse_value("a number")?)),
@@ -146,6 +150,14 @@ impl UriOptions {
             return refuse(
                 "the URI must have exactly one of the parameters dir, cluster and address",
             );
+        };
+        let location = match (location, node_name) {
+            (location, None) => location,
+            (Location::Path(_), Some(_)) if takes_over || cache_size.is_some() => {
+                return refuse("takeover and cache_size are for an embedded compute, not for node");
+            }
+            (Location::Path(path), Some(node_name)) => Location::Node { path, node_name },
+            (_, Some(_)) => return refuse("node requires dir or cluster"),
         };
         if credentials_directory.is_some() && !matches!(location, Location::Address(_)) {
             return refuse("credentials requires address");

@@ -11,6 +11,7 @@ use crate::error::{VfsError, VfsResult};
 use crate::fetch_buffer::FetchBuffer;
 use crate::layout::{BLOCK_BYTES, get_block_page};
 use crate::options::ConnectionOptions;
+use crate::reader::{Source, StoreReader};
 use crate::store::{Store, Version, create_commit_deadline};
 use crate::view::View;
 use crate::write_lock::{Ticket, WriteGuard};
@@ -27,6 +28,7 @@ const CHANGE_COUNTER_OFFSET: u64 = 24;
 
 pub(crate) struct Session<'a> {
     pub store: &'a Store,
+    pub reader: RefCell<StoreReader<'a>>,
     pub options: ConnectionOptions,
     /// The current or last transaction's view.
     view: View,
@@ -83,9 +85,10 @@ pub(crate) struct Pipeline {
 pub(crate) type CommitHook = Box<dyn FnOnce(&mut Session<'_>) -> Result<Lsn, Error> + Send>;
 
 impl<'a> Session<'a> {
-    pub fn new(store: &'a Store, options: ConnectionOptions) -> Self {
-        Self {
+    pub fn new(store: &'a Store, options: ConnectionOptions) -> VfsResult<Self> {
+        Ok(Self {
             store,
+            reader: store.open_reader()?.into(),
             options,
             view: View::default(),
             commit_lsn: None,
@@ -98,7 +101,7 @@ impl<'a> Session<'a> {
             reserved_guard: None,
             requires_empty_file: false,
             pipeline: None,
-        }
+        })
     }
 
     /// Returns the LSN of the open transaction's snapshot.
@@ -153,8 +156,9 @@ impl<'a> Session<'a> {
     /// Makes the header readable until the first transaction.
     pub fn preload_header(&mut self) -> VfsResult<()> {
         let ConnectionOptions { position, timeout, .. } = self.options;
-        let snapshot = self.store.take_snapshot(position, timeout)?;
-        (self.view, self.is_reading) = (self.store.read_version(snapshot, timeout)?.view, true);
+        let reader = self.reader.get_mut();
+        let lsn = reader.take_snapshot(position, timeout)?;
+        (self.view, self.is_reading) = (reader.read_version(lsn, timeout)?.view, true);
         let result = self.preload_bytes(HEADER_BYTES);
         (self.view, self.is_reading) = (View::default(), false);
         self.fetch_buffer.get_mut().end_transaction();
@@ -177,9 +181,11 @@ impl<'a> Session<'a> {
         self.preloaded_bytes = Vec::new();
         if self.pipeline.is_none() {
             let ConnectionOptions { position, timeout, .. } = self.options;
-            let snapshot = self.store.take_read_snapshot(position, timeout)?;
-            if self.commit_lsn.is_none() || snapshot.lsn() != self.view.lsn {
-                self.set_version(self.store.read_version(snapshot, timeout)?);
+            let reader = self.reader.get_mut();
+            let lsn = reader.take_read_snapshot(position, timeout)?;
+            if self.commit_lsn.is_none() || lsn != self.view.lsn {
+                let version = reader.read_version(lsn, timeout)?;
+                self.set_version(version);
             }
         }
         self.is_reading = true;
@@ -189,8 +195,9 @@ impl<'a> Session<'a> {
     /// Fails if a read transaction that began now would include a later commit.
     pub fn check_snapshot_is_current(&self) -> VfsResult<()> {
         let ConnectionOptions { position, timeout, .. } = self.options;
-        let snapshot = self.store.take_read_snapshot(position, timeout)?;
-        let commit_lsn = self.store.read_version(snapshot, timeout)?.commit_lsn;
+        let mut reader = self.reader.borrow_mut();
+        let lsn = reader.take_read_snapshot(position, timeout)?;
+        let commit_lsn = reader.read_version(lsn, timeout)?.commit_lsn;
         if self.commit_lsn == Some(commit_lsn) { Ok(()) } else { Err(VfsError::StaleSnapshot) }
     }
 
@@ -243,18 +250,13 @@ impl<'a> Session<'a> {
         output[length..].fill(0);
         let may_fetch = self.pipeline.as_ref().is_none_or(|pipeline| pipeline.may_fetch);
         let read_snapshot = |page, offset, output: &mut [u8]| {
-            let snapshot = self.store.compute().cache().snapshot_at(self.view.lsn)?;
+            let reader = &mut *self.reader.borrow_mut();
             if may_fetch {
-                let (file, timeout) = ((snapshot, self.view.file_size), self.options.timeout);
-                self.fetch_buffer.borrow_mut().read_page(
-                    self.store,
-                    file,
-                    (page, offset),
-                    output,
-                    timeout,
-                )?;
+                let mut fetch_buffer = self.fetch_buffer.borrow_mut();
+                let timeout = self.options.timeout;
+                fetch_buffer.read_page(reader, &self.view, (page, offset), output, timeout)?;
             } else {
-                snapshot.try_read(page, offset, output).ok_or(VfsError::Miss(page))?;
+                reader.try_read(self.view.lsn, page, offset, output).ok_or(VfsError::Miss(page))?;
             }
             Ok::<_, VfsError>(())
         };
@@ -276,7 +278,9 @@ impl<'a> Session<'a> {
         {
             return None;
         }
-        let snapshot = self.store.compute().cache().snapshot_at(self.view.lsn).ok()?;
+        // A node may reuse a frame at any time, so its pages are only copied (invariant 18).
+        let Source::Embedded(compute) = self.reader.borrow().source else { return None };
+        let snapshot = compute.cache().snapshot_at(self.view.lsn).ok()?;
         snapshot.try_read_page(get_block_page(offset / BLOCK_BYTES))
     }
 

@@ -8,19 +8,19 @@ use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, Lsn, PageId, Result};
 use porthold_embed::{BlockingCompute, CommitChain, Compute, Position, ReadOptions, Snapshot};
 
+use crate::attached::AttachedNode;
 use crate::database::run_outside_runtime;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::{ForkGuard, SharedQueue};
-use crate::layout::{
-    BLOCK_BYTES, MAX_NAME_BYTES, SUPERBLOCK_PAGE, decode_superblock, matches_name,
-};
+use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, Superblock, decode_superblock, matches_name};
 use crate::lease::Lease;
+use crate::reader::StoreReader;
 use crate::view::View;
 use crate::write_lock::{WriteGuard, WriteLock};
 
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Neither an interrupt nor the expiry of a lock's reservation wakes a waiter, so it checks this often.
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit may take one second longer for each this many bytes.
 const COMMIT_BYTES_PER_SECOND: u64 = 4 << 20;
 
@@ -28,14 +28,27 @@ pub(crate) struct Store {
     name: String,
     /// The name in the superblock, once one has been read.
     recorded_name: OnceLock<String>,
-    compute: BlockingCompute,
+    pub backend: Backend,
     pub write_lock: Arc<WriteLock>,
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
     pub lease: Lease,
     /// The queue of `porthold_execute`. Held while one is started.
     pub script_queue: Mutex<Weak<SharedQueue>>,
-    _fork_guard: ForkGuard,
+}
+
+/// Where the cache is.
+pub(crate) enum Backend {
+    /// In this process.
+    Embedded(EmbeddedCompute),
+    /// In a compute node, through shared memory.
+    Attached(Box<AttachedNode>),
+}
+
+pub(crate) struct EmbeddedCompute {
+    pub compute: BlockingCompute,
+    /// Older than the threads of `compute`.
+    pub _fork_guard: ForkGuard,
 }
 
 /// The file at one LSN.
@@ -46,8 +59,7 @@ pub(crate) struct Version {
 }
 
 impl Store {
-    /// `fork_guard` must be older than the threads of `compute`.
-    pub fn new(name: &str, compute: BlockingCompute, fork_guard: ForkGuard) -> Result<Self> {
+    pub fn new(name: &str, backend: Backend) -> Result<Self> {
         if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains('\0') {
             return Err(Error::Invalid(format!(
                 "the database name {name:?} must have 1 to {MAX_NAME_BYTES} bytes, none of them 0"
@@ -56,12 +68,11 @@ impl Store {
         Ok(Self {
             name: name.into(),
             recorded_name: OnceLock::new(),
-            compute,
+            backend,
             write_lock: Arc::default(),
             primary_count: Mutex::new(0),
             lease: Lease::new(),
             script_queue: Mutex::default(),
-            _fork_guard: fork_guard,
         })
     }
 
@@ -69,16 +80,36 @@ impl Store {
         self.recorded_name.get().unwrap_or(&self.name)
     }
 
+    pub fn open_reader(&self) -> Result<StoreReader<'_>> {
+        StoreReader::new(self)
+    }
+
+    pub fn is_attached(&self) -> bool {
+        matches!(self.backend, Backend::Attached(_))
+    }
+
+    /// Panics if the store is attached to a node, as do the methods that run futures.
     pub fn compute(&self) -> &Compute {
-        self.compute.compute()
+        self.get_blocking_compute().compute()
     }
 
     pub fn runtime(&self) -> &tokio::runtime::Handle {
-        self.compute.runtime()
+        self.get_blocking_compute().runtime()
+    }
+
+    fn get_blocking_compute(&self) -> &BlockingCompute {
+        match &self.backend {
+            Backend::Embedded(embedded) => &embedded.compute,
+            Backend::Attached(_) => panic!("a database that is opened with node has no compute"),
+        }
     }
 
     pub fn get_max_file_size(&self) -> u64 {
-        (self.compute().config().page_count - 1).saturating_mul(BLOCK_BYTES)
+        let page_count = match &self.backend {
+            Backend::Embedded(_) => self.compute().config().page_count,
+            Backend::Attached(node) => node.page_count,
+        };
+        (page_count - 1).saturating_mul(BLOCK_BYTES)
     }
 
     /// Runs `future` on the caller's thread. Unlike Tokio's `block_on`, it does not panic when
@@ -105,77 +136,38 @@ impl Store {
         }
     }
 
-    /// Fails once the compute has stopped. Its cached pages may be of another history (invariant 12).
+    /// Returns whether the cached pages may be of another history (invariant 12).
+    #[inline]
+    pub fn is_stopped(&self) -> bool {
+        match &self.backend {
+            Backend::Embedded(embedded) => embedded.compute.compute().is_stopped(),
+            Backend::Attached(node) => node.get_divergence().is_some(),
+        }
+    }
+
+    /// Fails with the cause of [`Self::is_stopped`].
     #[inline]
     pub fn check_running(&self) -> Result<()> {
-        match self.compute().is_stopped() {
-            true => self.compute().try_snapshot(Position::Latest).map(drop),
-            false => Ok(()),
+        match &self.backend {
+            _ if !self.is_stopped() => Ok(()),
+            Backend::Embedded(_) => self.compute().try_snapshot(Position::Latest).map(drop),
+            Backend::Attached(node) => node.get_divergence().cloned().map_or(Ok(()), Err),
         }
     }
 
-    pub fn take_snapshot(&self, position: Position, timeout: Duration) -> Result<Snapshot<'_>> {
-        match self.compute().try_snapshot(position)? {
-            Some(snapshot) => Ok(snapshot),
-            None => self.block_on(self.compute().snapshot(position, Deadline::now() + timeout)),
-        }
-    }
-
-    /// Returns the snapshot of a new read transaction.
-    pub fn take_read_snapshot(
+    /// Returns the version at `lsn`, whose `superblock` was last written at `commit_lsn`.
+    pub fn decode_version(
         &self,
-        position: Position,
-        timeout: Duration,
-    ) -> Result<Snapshot<'_>> {
-        // Only the primary's own commits are visible as soon as they are acknowledged.
-        if let Position::Min(_) = position
-            && self.lease.is_required()
-            && !self.compute().has_lease()
-            && !self.block_on(self.compute().confirm_primary(Deadline::now() + timeout))?
-        {
-            self.take_snapshot(Position::Latest, timeout)?;
-        }
-        self.take_snapshot(position, timeout)
-    }
-
-    /// Returns the snapshot at `lsn`, without waiting for commits that may never be made.
-    pub fn take_past_snapshot(&self, lsn: Lsn, timeout: Duration) -> Result<Snapshot<'_>> {
-        if lsn > self.compute().cache().visible_lsn() {
-            let end_lsn = self.take_snapshot(Position::Latest, timeout)?.lsn();
-            if lsn > end_lsn {
-                return Err(Error::Invalid(format!("lsn={lsn} is past the log's end {end_lsn}")));
-            }
-        }
-        self.take_snapshot(Position::At(lsn), timeout)
-    }
-
-    /// Reads part of a page, and blocks on a miss.
-    pub fn read_page(
-        &self,
-        snapshot: Snapshot<'_>,
-        (page, offset): (PageId, usize),
-        output: &mut [u8],
-        timeout: Duration,
-    ) -> Result<Lsn> {
-        match snapshot.try_read(page, offset, output) {
-            Some(page_lsn) => Ok(page_lsn),
-            None => {
-                let options = ReadOptions::new(Deadline::now() + timeout);
-                self.block_on(fetch_page(snapshot, (page, offset), output, options))
-            }
-        }
-    }
-
-    pub fn read_version(&self, snapshot: Snapshot<'_>, timeout: Duration) -> Result<Version> {
-        let mut superblock = [0; _];
-        let commit_lsn =
-            self.read_page(snapshot, (SUPERBLOCK_PAGE, 0), &mut superblock, timeout)?;
+        superblock: &Superblock,
+        lsn: Lsn,
+        commit_lsn: Lsn,
+    ) -> Result<Version> {
         let file_size =
-            decode_superblock(&superblock, &self.name)?.map_or(0, |(file_size, name)| {
+            decode_superblock(superblock, &self.name)?.map_or(0, |(file_size, name)| {
                 self.recorded_name.get_or_init(|| name.into());
                 file_size
             });
-        Ok(Version { view: View { lsn: snapshot.lsn(), file_size, ..View::default() }, commit_lsn })
+        Ok(Version { view: View { lsn, file_size, ..View::default() }, commit_lsn })
     }
 
     pub fn acquire_write_lock<E: From<Error>>(
@@ -197,7 +189,7 @@ impl Store {
     }
 
     pub fn create_timeout_error(&self, waiting_on: &str) -> Error {
-        let have_lsn = self.compute().cache().visible_lsn();
+        let have_lsn = self.open_reader().map_or(Lsn(0), |mut reader| reader.get_visible_lsn());
         Error::Timeout { waiting_on: waiting_on.into(), need_lsn: Lsn(0), have_lsn }
     }
 
@@ -207,8 +199,9 @@ impl Store {
     pub fn begin_chain(&self, timeout: Duration) -> Result<(CommitChain, Version)> {
         let chain = self.compute().begin_chain()?;
         self.lease.require();
-        let snapshot = self.take_snapshot(Position::Min(chain.get_start_lsn()), timeout)?;
-        Ok((chain, self.read_version(snapshot, timeout)?))
+        let mut reader = self.open_reader()?;
+        let lsn = reader.take_snapshot(Position::Min(chain.get_start_lsn()), timeout)?;
+        Ok((chain, reader.read_version(lsn, timeout)?))
     }
 
     /// Refuses `name` unless it is this file's.
@@ -223,7 +216,7 @@ impl Store {
     }
 }
 
-impl Drop for Store {
+impl Drop for EmbeddedCompute {
     fn drop(&mut self) {
         // The last handle may be dropped by a task of the runtime, which must not block.
         if tokio::runtime::Handle::try_current().is_err() {

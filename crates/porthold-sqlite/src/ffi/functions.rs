@@ -6,7 +6,7 @@ use std::path::Path;
 use std::ptr::{null, null_mut};
 use std::time::Duration;
 
-use porthold_core::{Deadline, Lsn};
+use porthold_core::Lsn;
 use porthold_embed::Position;
 use rusqlite::ffi::{
     SQLITE_DIRECTONLY, SQLITE_ERROR, SQLITE_FLOAT, SQLITE_INTEGER, SQLITE_IOERR_FSYNC, SQLITE_OK,
@@ -155,13 +155,12 @@ impl Call<'_> {
 
     /// Waits until `position` is visible, or the call is interrupted, and returns the visible LSN.
     pub fn wait_for_position(&self, position: Position, timeout: Duration) -> Result<Lsn> {
-        let store = self.database.store();
-        let snapshot = store.compute().snapshot(position, Deadline::now() + timeout);
-        Ok(store.block_on_cancellable(snapshot, || self.check_interrupt())??.lsn())
+        let mut reader = self.database.store().open_reader()?;
+        reader.take_snapshot_cancellable(position, timeout, || self.check_interrupt())
     }
 
     pub fn get_visible_lsn(&self) -> Lsn {
-        self.database.compute().cache().visible_lsn()
+        self.with_file(|file| file.session.reader.get_mut().get_visible_lsn())
     }
 }
 
@@ -181,7 +180,7 @@ fn wait_for_token(call: &Call<'_>) -> Result<Lsn> {
     let timeout =
         timeout_ms.map_or(call.options.timeout, |ms| Duration::from_millis(ms.min(1 << 32)));
     // A snapshot after a restore is above the tokens that it has dropped, and lacks their commits.
-    call.database.compute().check_token(token)?;
+    call.with_file(|file| file.session.reader.get_mut().check_token(token, timeout))?;
     match call.snapshot_lsn {
         Some(lsn) if lsn >= token => Ok(lsn),
         Some(lsn) => Err(VfsError::Refused(format!(

@@ -112,7 +112,7 @@ impl OpenFile {
         options.is_read_only |= is_read_only || database.is_read_only();
         // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
         let store = unsafe { &*Arc::as_ptr(database.store()) };
-        let mut session = Session::new(store, options);
+        let mut session = Session::new(store, options)?;
         // SQLite takes the page size from a read of the header that holds no lock.
         session.preload_header()?;
         Ok(Self {

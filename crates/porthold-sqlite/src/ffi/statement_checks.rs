@@ -78,7 +78,7 @@ impl StatementStart {
             && (must_report_failure
                 || state.has_inherited_lock
                 || state.has_uncommitted_pages()
-                || state.session.store.compute().is_stopped())
+                || state.session.store.is_stopped())
             && connection.may_open_transaction(file, get_sql())
             && let Some(state) = get_state()
         {

@@ -25,8 +25,8 @@ pub(super) const VFS_NAME: &CStr = c"porthold";
 /// Starts the path of a database and of its journals. The default VFS's paths start with `/`.
 const PATH_PREFIX: &str = "porthold:";
 /// A URI with one of these is meant for this VFS. The others name local files.
-const DATABASE_PARAMETERS: [&CStr; 6] =
-    [c"vfs", c"dir", c"cluster", c"address", c"handle", c"role"];
+const DATABASE_PARAMETERS: [&CStr; 7] =
+    [c"vfs", c"dir", c"cluster", c"address", c"node", c"handle", c"role"];
 
 struct LockAttempt {
     lock: Arc<WriteLock>,
