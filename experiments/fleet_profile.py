@@ -26,7 +26,7 @@ def list_descendants(process_id: int) -> list[int]:
 
 
 def list_replica_threads(process_id: int) -> list[Path]:
-    threads = []
+    threads: list[Path] = []
     for descendant in list_descendants(process_id):
         threads += Path(f"/proc/{descendant}/task").iterdir()
     return [it for it in threads if (it / "comm").read_text().startswith("replica-")]
