@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use porthold_core::{Deadline, LogBatch, Lsn, PageId};
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -17,6 +18,8 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// batch before it forwards it, so large ones leave every link but one idle.
 /// See `journal/design/append-pipelining.md`.
 const STREAMED_BATCH_BYTES: u64 = 16 << 10;
+/// The durable records that are kept for a holder of the write lock whose replica has yet to replay them.
+pub const MAX_RETAINED_BYTES: usize = 1 << 20;
 
 /// Consecutive records that share one append.
 pub(crate) struct Batch {
@@ -26,6 +29,8 @@ pub(crate) struct Batch {
     end_lsn: Lsn,
     /// The encoded records, until they are sent.
     pub bytes: Vec<u8>,
+    /// The same records, once they are sent.
+    sent_bytes: Bytes,
     /// The pages that the records patch.
     pub pages: Vec<PageId>,
     pub has_discards: bool,
@@ -68,6 +73,14 @@ pub(crate) struct Durability {
 }
 
 impl Durability {
+    /// Returns true once `lsn` is durable and visible, or false once the writer has closed.
+    pub async fn wait_for_outcome(&self) -> bool {
+        match &self.is_durable {
+            Some(is_durable) => *is_durable.wait().await,
+            None => true,
+        }
+    }
+
     /// Waits until `lsn` is durable and visible. Cancel safe.
     pub async fn wait(&self, deadline: Deadline) -> Result<(), Unconfirmed> {
         let Some(is_durable) = &self.is_durable else { return Ok(()) };
@@ -82,6 +95,9 @@ impl Durability {
 /// The batches in `(durable_lsn, end_lsn]`, oldest first.
 pub(crate) struct AppendQueue {
     batches: VecDeque<Batch>,
+    /// The records of the last durable batches, and their total length.
+    retained_records: VecDeque<Bytes>,
+    retained_bytes: usize,
     /// The first `sent_count` batches were handed to the log.
     sent_count: usize,
     max_sent_count: usize,
@@ -100,6 +116,8 @@ impl AppendQueue {
     pub fn new(start_lsn: Lsn, config: &ComputeConfig) -> Self {
         Self {
             batches: VecDeque::new(),
+            retained_records: VecDeque::new(),
+            retained_bytes: 0,
             sent_count: 0,
             max_sent_count: config.max_appends_in_flight,
             max_bytes: config.max_bytes_in_flight,
@@ -152,6 +170,7 @@ impl AppendQueue {
                 preceding_bytes: self.get_bytes_in_flight() as u64,
                 end_lsn: self.end_lsn,
                 bytes: Vec::with_capacity(2 * self.last_batch_bytes),
+                sent_bytes: Bytes::new(),
                 pages: Vec::with_capacity(self.last_batch_bytes.min(1 << 16) / 16),
                 has_discards: false,
                 replies: Vec::new(),
@@ -187,7 +206,44 @@ impl AppendQueue {
         self.sent_count += 1;
         self.last_batch_bytes = batch.bytes.len().min(MAX_BATCH_BYTES / 2);
         let start_lsn = std::mem::replace(&mut self.sent_lsn, batch.end_lsn);
-        Some(LogBatch { start_lsn, bytes: std::mem::take(&mut batch.bytes).into() })
+        batch.sent_bytes = std::mem::take(&mut batch.bytes).into();
+        Some(LogBatch { start_lsn, bytes: batch.sent_bytes.clone() })
+    }
+
+    /// Keeps the records of `batch` for a while. Once called, it must follow every
+    /// [`Self::pop_durable_batch`].
+    pub fn retain_records(&mut self, batch: &Batch) {
+        self.retained_bytes += batch.sent_bytes.len();
+        self.retained_records.push_back(batch.sent_bytes.clone());
+        while self.retained_bytes > MAX_RETAINED_BYTES {
+            let oldest = self.retained_records.pop_front().expect("some bytes are retained");
+            self.retained_bytes -= oldest.len();
+        }
+    }
+
+    /// Returns the lowest `start_lsn` of [`Self::copy_records`].
+    pub fn get_retained_lsn(&self) -> Lsn {
+        Lsn(self.durable_lsn.0 - self.retained_bytes as u64)
+    }
+
+    /// Appends the log's bytes from `start_lsn` to `end_lsn` to `output`.
+    pub fn copy_records(&self, start_lsn: Lsn, output: &mut Vec<u8>) {
+        let pending = self.batches.iter().flat_map(|it| [&it.sent_bytes[..], &it.bytes[..]]);
+        let chunks = self.retained_records.iter().map(|records| &records[..]).chain(pending);
+        let start_index = output.len();
+        output.resize(start_index + (self.end_lsn.0 - start_lsn.0) as usize, 0);
+        // Copying from the end visits only the chunks that are needed.
+        let mut rest = &mut output[start_index..];
+        for chunk in chunks.rev() {
+            let length = chunk.len().min(rest.len());
+            let (earlier, target) = rest.split_at_mut(rest.len() - length);
+            target.copy_from_slice(&chunk[chunk.len() - length..]);
+            rest = earlier;
+            if rest.is_empty() {
+                break;
+            }
+        }
+        assert!(rest.is_empty(), "start_lsn={start_lsn} is below the retained records");
     }
 
     /// Removes the oldest batch, which must be durable and published.

@@ -66,7 +66,8 @@ impl Compute {
     ///
     /// # Errors
     ///
-    /// As for [`Self::commit`].
+    /// As for [`Self::commit`]. It does not wait for a holder of the write lock, but fails with
+    /// [`Error::Overloaded`].
     pub async fn submit(
         &self,
         transaction: Transaction,
@@ -242,6 +243,9 @@ impl<'a> Attempt<'a> {
         let Self { mut readers, mut commit } = self;
         let (shared, deadline) = (readers.shared, commit.deadline);
         let (epoch, decision) = shared.run_sequenced(readers.epoch, |sequencer| {
+            if sequencer.lock.is_held() {
+                return Err(OVERLOADED);
+            }
             commit.pages = std::mem::take(&mut readers.pages);
             Ok((sequencer.epoch, sequencer.sequence_commit(commit, &shared.counters)?))
         })?;

@@ -14,6 +14,7 @@ use crate::sequencer::{Decision, OVERLOADED, PreparedCommit};
 const MAX_REQUEST_COUNT: usize = 1 << 16;
 
 pub(crate) type PageList = SmallVec<[PageId; 8]>;
+pub(crate) type ReplySender = oneshot::Sender<Reply>;
 
 /// The sequencer's answer to a queued commit. A closed channel leaves the outcome unknown.
 pub(crate) enum Reply {
@@ -36,7 +37,7 @@ pub(crate) enum Request {
     AddReaders(PageList),
     RemoveReaders(PageList),
     /// Evaluates a commit and removes its readers.
-    Commit(PreparedCommit, oneshot::Sender<Reply>),
+    Commit(PreparedCommit, ReplySender),
 }
 
 /// The requests that the sequencer has not taken yet, in order. Locked after the sequencer.

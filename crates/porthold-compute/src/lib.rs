@@ -56,6 +56,7 @@ mod shared;
 mod snapshot;
 mod transaction;
 mod uptime;
+mod write_lock;
 
 pub use commit::PendingCommit;
 pub use commit_order::{CommitChain, CommitOrder};
@@ -71,3 +72,7 @@ pub use porthold_cache::{
 };
 pub use snapshot::Position;
 pub use transaction::{Operation, Transaction, create_commit_id, hash_commit_id};
+pub use write_lock::{
+    LockEvent, LockSession, MAX_GRANT_PENDING_BYTES, MAX_LOCK_WAITER_COUNT, RecordCursor,
+    SequencedRecord, describe_lost_hold,
+};

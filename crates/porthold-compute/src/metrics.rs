@@ -60,6 +60,8 @@ impl Compute {
         {
             add_metric("commit_bytes_in_flight", sequencer.queue.get_bytes_in_flight() as u64);
             add_metric("overlay_pages", sequencer.get_overlay_page_count() as u64);
+            add_metric("write_lock_grants_total", sequencer.lock.get_grant_count());
+            add_metric("write_lock_waiters", sequencer.lock.count_waiters() as u64);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The cache holds only durable state. Changes that are not durable yet live in the overlay, which
 //! only this module reads and which is dropped with the sequencer (invariant 7).
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -18,12 +19,13 @@ use crate::append_queue::{AppendQueue, Batch, Durability};
 use crate::change_set::ChangeSet;
 use crate::commit_ids::CommitIdTable;
 use crate::forgotten_ids::check_id_age;
-use crate::inbox::{PageList, Reply, Request};
+use crate::inbox::{PageList, Reply, ReplySender, Request};
 use crate::metrics::Counters;
 use crate::pins::PinTimer;
 use crate::queue_delay::LogWait;
 use crate::snapshot::check_token_issued;
 use crate::transaction::{CheckedTransaction, Operation, Transaction, hash_commit_id};
+use crate::write_lock::LockQueue;
 
 pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
 
@@ -94,11 +96,16 @@ pub(crate) struct Sequencer {
     /// Storage for the inbox's requests. Empty between calls.
     pub request_buffer: Vec<Request>,
     pub ids: CommitIdTable,
+    pub lock: LockQueue,
+    /// The commits without the lock that wait for a hold to end, in order.
+    pub deferred_commits: VecDeque<(PreparedCommit, ReplySender)>,
+    /// The commit records of this epoch.
+    pub commit_count: u64,
     /// A gap starts an epoch, so these do not change.
     gaps: LsnGaps,
     overlay: ChangeSet,
     /// The changes of the commit being evaluated. Empty between calls.
-    working_set: ChangeSet,
+    pub working_set: ChangeSet,
 }
 
 impl Sequencer {
@@ -118,6 +125,9 @@ impl Sequencer {
             retention,
             request_buffer: Vec::new(),
             ids,
+            lock: LockQueue::default(),
+            deferred_commits: VecDeque::new(),
+            commit_count: 0,
             gaps,
             overlay: ChangeSet::default(),
             working_set: ChangeSet::default(),
@@ -137,21 +147,31 @@ impl Sequencer {
                     pages.iter().for_each(|&page| self.overlay.add_reader(page));
                 }
                 Request::RemoveReaders(pages) => self.remove_readers(&pages),
-                Request::Commit(commit, sender) => {
-                    let reply = match self.sequence_commit(commit, counters) {
-                        Ok(Decision { durability, verdict: Verdict::Appended }) => {
-                            self.queue.add_reply(durability.lsn, sender);
-                            continue;
-                        }
-                        Ok(decision) => Reply::Decided(decision),
-                        Err(error) => Reply::Refused(error),
-                    };
-                    // The caller may have timed out.
-                    let _ = sender.send(reply);
+                Request::Commit(commit, sender) if self.lock.is_held() => {
+                    self.defer_commit(commit, sender);
                 }
+                Request::Commit(commit, sender) => self.execute_commit(commit, sender, counters),
             }
         }
         self.request_buffer = requests;
+    }
+
+    /// Decides a queued commit, and has `sender` answered.
+    pub fn execute_commit(
+        &mut self,
+        commit: PreparedCommit,
+        sender: ReplySender,
+        counters: &Counters,
+    ) {
+        let reply = match self.sequence_commit(commit, counters) {
+            Ok(Decision { durability, verdict: Verdict::Appended }) => {
+                return self.queue.add_reply(durability.lsn, sender);
+            }
+            Ok(decision) => Reply::Decided(decision),
+            Err(error) => Reply::Refused(error),
+        };
+        // The caller may have timed out.
+        let _ = sender.send(reply);
     }
 
     /// Returns the decision for a commit whose id has an outcome already.
@@ -228,6 +248,10 @@ impl Sequencer {
     /// must have been drained since.
     pub fn retire_batch(&mut self) -> Batch {
         let batch = self.queue.pop_durable_batch();
+        if self.lock.is_used() {
+            self.queue.retain_records(&batch);
+            drop(self.advance_lock_waiters());
+        }
         self.overlay.retire_pages(&batch.pages, self.queue.durable_lsn.0);
         if batch.has_discards {
             self.overlay.retire_discards(self.queue.durable_lsn.0);
@@ -258,7 +282,7 @@ impl Sequencer {
         self.overlay.get_page_count()
     }
 
-    fn remove_readers(&mut self, pages: &[PageId]) {
+    pub fn remove_readers(&mut self, pages: &[PageId]) {
         for &page in pages {
             self.overlay.remove_reader(page, self.queue.durable_lsn.0);
         }
@@ -383,7 +407,7 @@ impl Sequencer {
         Ok(())
     }
 
-    fn append_working_set(&mut self, outcome: Outcome) -> Result<Durability> {
+    pub fn append_working_set(&mut self, outcome: Outcome) -> Result<Durability> {
         let discards = self.working_set.resolve_discards();
         let patches: SmallVec<[_; 8]> = self.working_set.list_patches().collect();
         let record_bytes =
@@ -410,6 +434,7 @@ impl Sequencer {
             self.overlay.add_patch(page, patch, lsn.0);
         }
         self.ids.insert_entry(CommitIdEntry { outcome, lsn });
+        self.commit_count += 1;
         Ok(durability)
     }
 }

@@ -145,7 +145,8 @@ impl Shared {
         &self,
         max_operation_count: usize,
     ) -> Option<MappedMutexGuard<'_, Sequencer>> {
-        let mut sequencer = MutexGuard::try_map(self.sequencer.lock(), Option::as_mut).ok()?;
+        let mut sequencer =
+            MutexGuard::try_map(lock_spinning(&self.sequencer), Option::as_mut).ok()?;
         let buffer = std::mem::take(&mut sequencer.request_buffer);
         let requests = lock_spinning(&self.inbox).take_requests(buffer, max_operation_count);
         sequencer.execute_requests(requests, &self.counters);
@@ -170,18 +171,34 @@ impl Shared {
         epoch: Option<Epoch>,
         request: impl FnOnce(&mut Sequencer) -> Result<T>,
     ) -> Result<T> {
+        let (result, must_wake) = self.run_without_wakeup(epoch, |sequencer| {
+            (request(sequencer), sequencer.queue.can_send_batch())
+        })?;
+        if must_wake {
+            self.driver_wakeup.notify_one();
+        }
+        result
+    }
+
+    /// As [`Self::run_sequenced`], but the caller wakes the driver for the records of `request`.
+    pub fn run_without_wakeup<T>(
+        &self,
+        epoch: Option<Epoch>,
+        request: impl FnOnce(&mut Sequencer) -> T,
+    ) -> Result<T> {
         let Some(mut sequencer) = self.lock_sequencer(usize::MAX) else {
             return Err(self.create_read_only_error());
         };
+        // This thread may have evaluated the commits in the inbox.
+        let must_wake = sequencer.queue.can_send_batch();
         let is_open = lock_spinning(&self.inbox).find_epoch(epoch) == Some(sequencer.epoch);
         let result = is_open.then(|| request(&mut sequencer));
         self.update_mirrors(&sequencer);
-        let must_wake = sequencer.queue.can_send_batch();
         drop(sequencer);
         if must_wake {
             self.driver_wakeup.notify_one();
         }
-        result.unwrap_or_else(|| Err(self.create_read_only_error()))
+        result.ok_or_else(|| self.create_read_only_error())
     }
 
     /// Queues `request`, if this compute accepts commits (in `epoch`, if given), and returns the
@@ -216,9 +233,11 @@ impl Shared {
         let mut guard = self.sequencer.lock();
         self.is_primary.store(false, Ordering::Release);
         let mut inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
-        let sequencer = guard.take();
+        let mut sequencer = guard.take();
         drop(guard);
-        for request in inbox.take_requests(Vec::new(), usize::MAX) {
+        let deferred_commits = sequencer.iter_mut().flat_map(|it| it.deferred_commits.drain(..));
+        let requests = deferred_commits.map(|(commit, sender)| Request::Commit(commit, sender));
+        for request in requests.chain(inbox.take_requests(Vec::new(), usize::MAX)) {
             if let Request::Commit(_, sender) = request {
                 // The caller may have timed out.
                 let _ = sender.send(Reply::NotPrimary);

@@ -26,6 +26,7 @@ mod running_time;
 mod shard;
 mod source;
 mod wall_clock;
+mod write_lock;
 
 pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
 pub use age_set::IdAgeSet;
@@ -62,6 +63,11 @@ pub use running_time::{LsnAge, RetentionClock, RunningClock};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
 pub use source::{Sink, Source};
 pub use wall_clock::WallClock;
+pub use write_lock::{
+    AfterCommit, CommitTicket, HoldStart, LOCK_RESERVATION_TIMEOUT, LOCK_SPIN_DURATION,
+    LockGeneration, LockGrant, LockedCommitId, MAX_COMMIT_TICKET_COUNT, PageWrite, PageWrites,
+    PendingChanges, WriteLock,
+};
 
 /// Page size of the bundled log service, page service and compute, in bytes.
 pub const PAGE_SIZE: usize = 8192;

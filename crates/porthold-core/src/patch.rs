@@ -36,6 +36,11 @@ impl<'a> PatchView<'a> {
         Ok(Self(bytes))
     }
 
+    /// Wraps `bytes`, which [`Self::parse`] has accepted.
+    pub(crate) fn from_validated(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
     /// Returns the encoding.
     pub fn as_bytes(self) -> &'a [u8] {
         self.0

@@ -25,6 +25,7 @@
 mod addresses;
 mod blocking;
 mod cluster;
+mod write_lock;
 
 pub use blocking::{BlockingCompute, BlockingSnapshot};
 pub use cluster::{ClusterHandle, OpenMode};
@@ -33,4 +34,8 @@ pub use porthold_compute::{
     CopySource, ImageOrigin, LEASE_DURATION, LoadedPage, Operation, PageCopy, PageGuard,
     PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction, create_commit_id,
 };
-pub use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, PageRange, Result};
+pub use porthold_core::{
+    AfterCommit, CommitTicket, Deadline, Error, LockGrant, Lsn, PAGE_SIZE, PageId, PageRange,
+    PageWrites, Result, WriteLock,
+};
+pub use write_lock::EmbeddedWriteLock;

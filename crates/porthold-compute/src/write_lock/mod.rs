@@ -1,0 +1,315 @@
+//! The primary's write lock, without I/O or timers. `porthold-embed` and a compute node build
+//! [`WriteLock`](porthold_core::WriteLock) on it. See `journal/design/write-lock.md`.
+//!
+//! A hold is valid only in the sequencer that granted it, which appends its records in order or not
+//! at all. So a commit never outlives one that it built on (invariant 7).
+
+mod queue;
+mod sequencing;
+
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use porthold_core::{
+    AfterCommit, CommitId, Epoch, Error, HoldStart, IdAge, LockGeneration, LockedCommitId, Lsn,
+    Outcome, Result, format_lsn_id,
+};
+
+pub(crate) use self::queue::LockQueue;
+use self::queue::Signal;
+pub use self::queue::{LockEvent, MAX_LOCK_WAITER_COUNT};
+pub use self::sequencing::MAX_GRANT_PENDING_BYTES;
+use crate::append_queue::Durability;
+use crate::sequencer::Sequencer;
+use crate::shared::Shared;
+use crate::{Compute, hash_commit_id};
+
+/// Which records a writer lacks, and the buffer that receives them.
+#[derive(Debug, Default)]
+pub struct RecordCursor {
+    /// The writer has this primary's records through here, or needs none of them.
+    pub end_lsn: Lsn,
+    /// Whether the writer reads a replica's cache, and so needs durable records too.
+    pub needs_durable_records: bool,
+    /// The records that end at `end_lsn`, after a call that reads some. They follow the earlier
+    /// ones, or else start at a durable LSN.
+    pub records: Vec<u8>,
+}
+
+impl RecordCursor {
+    /// Returns the start of `records`.
+    pub fn get_start_lsn(&self) -> Lsn {
+        Lsn(self.end_lsn.0 - self.records.len() as u64)
+    }
+
+    fn read_records(&mut self, sequencer: &Sequencer) {
+        let queue = &sequencer.queue;
+        let first_lsn =
+            if self.needs_durable_records { queue.get_retained_lsn() } else { queue.durable_lsn };
+        self.records.clear();
+        queue.copy_records(self.end_lsn.clamp(first_lsn, queue.end_lsn), &mut self.records);
+        self.end_lsn = queue.end_lsn;
+    }
+}
+
+/// A record that one primary has sequenced.
+#[derive(Clone, Debug)]
+pub struct SequencedRecord(Durability);
+
+impl SequencedRecord {
+    /// Returns its LSN, which is not a token until it is durable.
+    pub fn get_lsn(&self) -> Lsn {
+        self.0.lsn
+    }
+
+    /// Returns true once it is durable and visible, or false once its primary cannot tell any more.
+    /// It needs no runtime, and the caller bounds the wait. Cancel safe.
+    pub async fn wait_until_durable(&self) -> bool {
+        self.0.wait_for_outcome().await
+    }
+}
+
+/// One writer's use of the write lock in one epoch. Dropping it releases the lock.
+///
+/// Once the epoch has ended, its methods fail with [`Error::ReadOnly`] or [`Error::Unavailable`].
+pub struct LockSession {
+    shared: Arc<Shared>,
+    epoch: Epoch,
+    signal: Arc<Signal>,
+    state: State,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Idle,
+    Waiting { ticket: u64 },
+    Holding { next_commit: LockedCommitId },
+}
+
+impl Compute {
+    /// Starts a writer's use of the write lock.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::ReadOnly`] or [`Error::Unavailable`] if this compute is not the primary.
+    pub fn open_lock_session(&self) -> Result<LockSession> {
+        let shared = self.shared.clone();
+        let epoch = shared.run_sequenced(None, |sequencer| Ok(sequencer.epoch))?;
+        Ok(LockSession { shared, epoch, signal: Arc::default(), state: State::Idle })
+    }
+}
+
+impl LockSession {
+    /// Returns the epoch of the session.
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Returns whether it has a position in the queue.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.state, State::Waiting { .. })
+    }
+
+    /// Returns the id of the next commit, unless the session knows that it does not hold the lock.
+    pub fn get_next_commit_id(&self) -> Option<LockedCommitId> {
+        match self.state {
+            State::Holding { next_commit } => Some(next_commit),
+            _ => None,
+        }
+    }
+
+    /// Runs `request`, and wakes the waiters that it has advanced before it wakes the driver.
+    fn run_sequenced<T>(&self, request: impl FnOnce(&mut Sequencer) -> Result<T>) -> Result<T> {
+        let (result, wakeups, must_wake_driver) =
+            self.shared.run_without_wakeup(Some(self.epoch), |sequencer| {
+                let result = request(sequencer);
+                (result, sequencer.advance_lock_waiters(), sequencer.queue.can_send_batch())
+            })?;
+        drop(wakeups);
+        if must_wake_driver {
+            self.shared.driver_wakeup.notify_one();
+        }
+        result
+    }
+
+    /// Takes the lock and reads the records that `cursor` lacks, or else joins or stays in the queue.
+    /// Call it again after [`LockEvent::Offer`], and now and then, which ends an abandoned offer.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Overloaded`] if the queue is full, and [`Error::Invalid`] if it holds the lock.
+    pub fn try_acquire(&mut self, cursor: &mut RecordCursor) -> Result<Option<HoldStart>> {
+        let known_ticket = match self.state {
+            State::Idle => None,
+            State::Waiting { ticket } => Some(ticket),
+            State::Holding { .. } => {
+                return Err(Error::Invalid("this writer holds the write lock already".into()));
+            }
+        };
+        let result = self.run_sequenced(|sequencer| {
+            let ticket = known_ticket.unwrap_or_else(|| sequencer.lock.issue_ticket());
+            let can_grant = sequencer.can_grant_lock();
+            let Some(number) = sequencer.lock.try_acquire(ticket, &self.signal, can_grant)? else {
+                return Ok((State::Waiting { ticket }, None));
+            };
+            cursor.read_records(sequencer);
+            let start = HoldStart {
+                generation: LockGeneration { epoch: self.epoch, number },
+                durable_lsn: sequencer.queue.durable_lsn,
+                end_lsn: sequencer.queue.end_lsn,
+                commit_count: sequencer.commit_count,
+            };
+            let next_commit =
+                LockedCommitId { generation: start.generation, after_lsn: start.end_lsn, index: 0 };
+            Ok((State::Holding { next_commit }, Some(start)))
+        });
+        self.state = result.as_ref().map_or(State::Idle, |(state, _)| *state);
+        result.map(|(_, start)| start)
+    }
+
+    /// Reads the records that `cursor` lacks ahead of the grant, unless they are too many. Returns
+    /// whether it has.
+    pub fn prefetch_records(&self, cursor: &mut RecordCursor) -> bool {
+        let read = |sequencer: &mut Sequencer| {
+            sequencer.can_grant_lock().then(|| cursor.read_records(sequencer)).is_some()
+        };
+        self.shared.run_without_wakeup(Some(self.epoch), read).unwrap_or(false)
+    }
+
+    /// Returns the event that has been raised since the last one was taken. It may be spurious.
+    pub fn take_event(&self) -> Option<LockEvent> {
+        self.signal.take_event()
+    }
+
+    /// As [`Self::take_event`], and has `context` woken by the next one.
+    pub fn poll_event(&self, context: &mut Context<'_>) -> Poll<LockEvent> {
+        self.signal.poll_event(context)
+    }
+
+    /// Releases the lock, or leaves the queue.
+    pub fn release(&mut self) {
+        let state = std::mem::replace(&mut self.state, State::Idle);
+        if matches!(state, State::Idle) {
+            return;
+        }
+        // It fails only if the epoch, and so the lock, is ending.
+        let _ = self.run_sequenced(|sequencer| {
+            match state {
+                State::Idle => {}
+                State::Waiting { ticket } => sequencer.lock.remove_waiter(ticket),
+                State::Holding { next_commit } => {
+                    sequencer.end_hold(next_commit.generation.number, &self.shared.counters);
+                }
+            }
+            Ok(())
+        });
+    }
+
+    /// Returns a record to wait for before [`Self::submit`], if the holder has filled the log's queue.
+    pub fn find_blocking_record(&self) -> Option<SequencedRecord> {
+        // A grant leaves room for the first commit.
+        self.get_next_commit_id().filter(|id| id.index > 0)?;
+        let find_record = |Sequencer { queue, .. }: &mut Sequencer| {
+            queue.is_full().then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1)))
+        };
+        self.shared.run_without_wakeup(Some(self.epoch), find_record).ok()?.map(SequencedRecord)
+    }
+
+    /// Sequences `writes`, an encoding of [`PageWrites`](porthold_core::PageWrites). If
+    /// `is_resolvable`, the log keeps its id for [`Self::resolve_commit`].
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`] if the hold has ended, and [`Error::Invalid`] or [`Error::Overloaded`]
+    /// if the commit is refused. Any error ends the hold, and the commit never commits.
+    pub fn submit(
+        &mut self,
+        writes: &[u8],
+        after: AfterCommit,
+        is_resolvable: bool,
+    ) -> Result<SequencedRecord> {
+        let Some(id) = self.get_next_commit_id() else {
+            return Err(Error::Unavailable("this writer does not hold the write lock".into()));
+        };
+        let age = if is_resolvable { IdAge::LSN } else { IdAge::WITHOUT_RESEND };
+        let outcome = Outcome { age, ..Outcome::new(hash_locked_commit_id(id), 0) };
+        let result = self.run_sequenced(|sequencer| {
+            if !sequencer.lock.is_held_by(id.generation.number) {
+                return Err(describe_lost_hold(id.generation));
+            }
+            let result = sequencer.append_writes(writes, outcome, self.shared.config.page_count);
+            if result.is_err() || after == AfterCommit::Release {
+                sequencer.end_hold(id.generation.number, &self.shared.counters);
+            }
+            result
+        });
+        self.state = match (&result, after) {
+            (Ok(_), AfterCommit::Keep) => {
+                State::Holding { next_commit: LockedCommitId { index: id.index + 1, ..id } }
+            }
+            _ => State::Idle,
+        };
+        result.map(SequencedRecord)
+    }
+
+    /// Returns the record of this epoch that contains `lsn`.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if `lsn` is past the sequenced records.
+    pub fn watch_lsn(&self, lsn: Lsn) -> Result<SequencedRecord> {
+        self.shared.run_without_wakeup(Some(self.epoch), |Sequencer { queue, .. }| {
+            if lsn > queue.end_lsn {
+                let end_lsn = queue.end_lsn;
+                return Err(Error::Invalid(format!("lsn={lsn} is past end_lsn={end_lsn}")));
+            }
+            Ok(SequencedRecord(queue.watch_lsn(lsn)))
+        })?
+    }
+
+    /// Settles a commit whose reply was lost, of this epoch or an earlier one: ends its hold, and
+    /// returns its record. After `None`, it never commits.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Expired`] if the id is too old to check.
+    pub fn resolve_commit(&self, id: LockedCommitId) -> Result<Option<SequencedRecord>> {
+        if id.generation.epoch > self.epoch {
+            return Err(Error::ReadOnly { primary: None });
+        }
+        let stored_id = hash_locked_commit_id(id);
+        self.run_sequenced(|sequencer| {
+            let entry = sequencer.ids.find_entry(stored_id);
+            let forgotten_lsn = sequencer.ids.get_forgotten_lsn();
+            if id.generation.epoch == self.epoch {
+                sequencer.end_hold(id.generation.number, &self.shared.counters);
+            }
+            if entry.is_none() && id.after_lsn < forgotten_lsn {
+                return Err(Error::Expired(format!(
+                    "after_lsn={} is too old to check: ids are remembered after lsn={forgotten_lsn}",
+                    id.after_lsn
+                )));
+            }
+            Ok(entry.map(|entry| SequencedRecord(sequencer.queue.watch_lsn(entry.lsn))))
+        })
+    }
+}
+
+impl Drop for LockSession {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
+/// Returns the error of a commit whose hold `generation` ended before it was sequenced.
+pub fn describe_lost_hold(generation: LockGeneration) -> Error {
+    Error::Unavailable(format!(
+        "the write lock with generation={generation} was lost, and nothing was committed: its holder \
+         was paused or disconnected, or the primary has changed"
+    ))
+}
+
+fn hash_locked_commit_id(id: LockedCommitId) -> CommitId {
+    let suffix = format!("write-lock:{}:{}", id.generation, id.index);
+    hash_commit_id(&format_lsn_id(id.after_lsn, suffix.as_bytes()))
+}
