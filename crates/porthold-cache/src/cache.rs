@@ -1,8 +1,8 @@
 //! The readers' handle to a cache.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, DivergenceLatch, Lsn, PageId, Result};
 
 use crate::config::check_memory_size;
@@ -166,24 +166,43 @@ impl Cache {
         }
     }
 
-    /// Adds the cache's counters and gauges to `output`, by Prometheus name.
-    pub fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
-        self.0.context.metrics.collect(output);
-        self.0.context.copy_sources.collect_metrics(output);
-        self.0.state.lock().loads.collect_metrics(output);
-        let gauges = {
-            let pool = &self.0.state.lock().pool;
-            [
-                ("cache_resident_pages", pool.resident_count()),
-                ("cache_capacity_pages", pool.frame_limit().into()),
-                ("cache_uncommitted_bytes", pool.count_uncommitted_bytes() as u64),
-                ("cache_evictions_total", pool.eviction_count()),
-                ("cache_corrupt_frames_total", pool.corrupt_count()),
-                ("cache_discard_visits_total", pool.discard_visit_count),
-                ("cache_frequency_weight", pool.get_frequency_weight() as u64),
-            ]
-        };
-        output.extend(gauges.map(|(name, value)| (name.into(), value as f64)));
+    /// Adds the cache's counters and gauges to `registry`.
+    pub fn collect_metrics(&self, registry: &mut Registry) {
+        self.0.context.metrics.collect_metrics(registry);
+        self.0.context.copy_sources.collect_metrics(registry);
+        self.0.state.lock().loads.collect_metrics(registry);
+        // The registry allocates, so the values are read first.
+        let state = self.0.state.lock();
+        let pool = &state.pool;
+        let (resident_count, frame_limit) = (pool.resident_count(), pool.frame_limit());
+        let (eviction_count, corrupt_count) = (pool.eviction_count(), pool.corrupt_count());
+        let (uncommitted_bytes, visit_count) =
+            (pool.count_uncommitted_bytes(), pool.discard_visit_count);
+        let frequency_weight = pool.get_frequency_weight() as u64;
+        drop(state);
+        registry.add_gauge("cache_resident_pages", "Pages in the cache.", resident_count);
+        registry.add_gauge("cache_capacity_pages", "Pages that the cache can hold.", frame_limit);
+        registry.add_gauge(
+            "cache_uncommitted_bytes",
+            "Cache memory that the kernel has yet to allocate.",
+            uncommitted_bytes,
+        );
+        registry.add_counter("cache_evictions_total", "Pages evicted.", eviction_count);
+        registry.add_counter(
+            "cache_corrupt_frames_total",
+            "Cached pages that failed their checksum.",
+            corrupt_count,
+        );
+        registry.add_counter(
+            "cache_discard_visits_total",
+            "Entries visited to apply discards.",
+            visit_count,
+        );
+        registry.add_gauge(
+            "cache_frequency_weight",
+            "The eviction policy's weight of frequency against recency.",
+            frequency_weight,
+        );
     }
 }
 

@@ -1,11 +1,10 @@
 //! Counters.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use crossbeam_utils::CachePadded;
+use porthold_core::metrics::{Registry, Series};
 
 use crate::eviction::SIZE_FACTORS;
 
@@ -21,7 +20,7 @@ porthold_core::define_counters! {
     Misses => "cache_misses_total",
     /// Misses that waited for another read's fetch.
     SharedMisses => "cache_shared_misses_total",
-    /// Those of them that left a late or failed fetch of lower priority or shorter timeout.
+    /// Shared misses that left a late or failed fetch of lower priority or shorter timeout.
     AbandonedSharedMisses => "cache_abandoned_shared_misses_total",
     /// Requests sent to the page service.
     Fetches => "cache_fetches_total",
@@ -45,7 +44,7 @@ porthold_core::define_counters! {
     WaitLoads => "cache_wait_loads_total",
     /// Loads of a page that had not changed since the page service's LSN.
     UnchangedLoads => "cache_unchanged_loads_total",
-    /// Those of them that waited or read the log.
+    /// Loads of an unchanged page that waited or read the log.
     NeedlessWaits => "cache_needless_waits_total",
     /// Loads started by `Cache::prefetch`.
     PrefetchLoads => "cache_prefetch_loads_total",
@@ -66,7 +65,7 @@ porthold_core::define_counters! {
 pub(crate) struct Metrics {
     /// Each thread counts in its own cache lines, without an atomic read-modify-write. Counts can be
     /// lost only when two running threads share a stripe.
-    stripes: Box<[CachePadded<[AtomicU64; COUNTER_NAMES.len()]>; STRIPE_COUNT]>,
+    stripes: Box<[Counters; STRIPE_COUNT]>,
     estimated_misses: [AtomicU64; SIZE_FACTORS.len()],
 }
 
@@ -82,15 +81,14 @@ pub(crate) fn get_stripe_index() -> usize {
 impl Metrics {
     pub(crate) fn new() -> Self {
         Self {
-            stripes: Box::new(std::array::from_fn(|_| CachePadded::default())),
+            stripes: Box::new(std::array::from_fn(|_| Counters::default())),
             estimated_misses: Default::default(),
         }
     }
 
     #[inline(always)]
     pub(crate) fn add(&self, counter: Counter, count: usize) {
-        let total = &self.stripes[get_stripe_index()][counter as usize];
-        total.store(total.load(Relaxed) + count as u64, Relaxed);
+        self.stripes[get_stripe_index()].add_exclusive(counter, count as u64);
     }
 
     /// Counts one hit, at a third of the cost of [`Self::add`]. See `journal/design/metrics-cost.md`.
@@ -117,16 +115,14 @@ impl Metrics {
         }
     }
 
-    pub(crate) fn collect(&self, output: &mut BTreeMap<String, f64>) {
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
         for (factor, total) in SIZE_FACTORS.iter().zip(&self.estimated_misses) {
-            output.insert(
-                format!("cache_estimated_misses_total{{size_factor=\"{factor}\"}}"),
-                total.load(Relaxed) as f64,
+            registry.add_counter(
+                Series::new("cache_estimated_misses_total").with_label("size_factor", factor),
+                "Misses of a cache that is size_factor times as large, estimated from a sample.",
+                total,
             );
         }
-        for (index, name) in COUNTER_NAMES.iter().enumerate() {
-            let total: u64 = self.stripes.iter().map(|stripe| stripe[index].load(Relaxed)).sum();
-            output.insert((*name).into(), total as f64);
-        }
+        Counters::sum_sets(self.stripes.iter()).collect_metrics(registry);
     }
 }

@@ -1,5 +1,6 @@
 //! The messages of a node's HTTP admin port, and its client.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use hyper::{Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::DatabaseIdentity;
+use porthold_core::metrics::HistogramSnapshot;
 use porthold_net::{Credentials, IsolationCause, VersionMismatch};
 use porthold_protocol::version::BuildVersions;
 use porthold_protocol::{CallError, CallResult, HotListRequest, NodeStatus};
@@ -36,7 +38,12 @@ pub struct ProcessStatus {
     pub failure: Option<String>,
     /// The node's last refusal of an incompatible peer, if it is recent.
     pub warning: Option<String>,
-    /// The role's status, with the process's metrics added.
+    /// The counters and gauges of the role and the process, by Prometheus name without the prefix.
+    pub metrics: BTreeMap<String, f64>,
+    /// The histograms, by such names.
+    #[serde(default)]
+    pub histograms: BTreeMap<String, HistogramSnapshot>,
+    /// The role's status.
     #[serde(flatten)]
     pub node: NodeStatus,
 }

@@ -1,11 +1,11 @@
 //! The client of the bundled page service.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{
     Error, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest, PageService,
     Result,
@@ -65,13 +65,15 @@ impl PageClient {
     }
 
     /// Adds the client's measurements, summed over shards.
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        let mut totals = BTreeMap::new();
+    pub fn collect_metrics(&self, registry: &mut Registry) {
         for shard in &self.shards {
-            shard.collect_metrics("page_client", &mut totals);
+            shard.collect_metrics("page_client", registry);
         }
-        metrics.append(&mut totals);
-        metrics.insert("unreachable_shards".into(), self.list_unreachable_shards().len() as f64);
+        registry.add_gauge(
+            "unreachable_shards",
+            "Shards of which this compute reaches no serving copy.",
+            self.list_unreachable_shards().len(),
+        );
     }
 
     /// Returns the shards of which this client reaches no serving copy.

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use porthold_client::admin::ProcessStatus;
 use porthold_config::{NodeConfig, Role};
 use porthold_core::Lsn;
+use porthold_core::metrics::HistogramSnapshot;
 use porthold_protocol::NodeState;
 use porthold_protocol::version::BuildVersions;
 use serde::Serialize;
@@ -76,6 +77,9 @@ pub struct NodeReport {
     /// The metrics of the role and the process, by Prometheus name without the prefix.
     #[serde(skip)]
     pub metrics: BTreeMap<String, f64>,
+    /// The histograms, by such names.
+    #[serde(skip)]
+    pub histograms: BTreeMap<String, HistogramSnapshot>,
 }
 
 impl Cluster {
@@ -115,6 +119,7 @@ impl Cluster {
             warning: None,
             build: None,
             metrics: BTreeMap::new(),
+            histograms: BTreeMap::new(),
         };
         if process.is_some_and(|process| process.is_paused) {
             return NodeReport { state: ProcessState::Paused, ..report };
@@ -124,6 +129,8 @@ impl Cluster {
         let deadline = Instant::now() + STATUS_TIMEOUT;
         match self.call_admin::<ProcessStatus>(node, "/status", None, STATUS_TIMEOUT).await {
             Ok(ProcessStatus {
+                metrics,
+                histograms,
                 pid,
                 is_isolated,
                 isolation,
@@ -151,7 +158,8 @@ impl Cluster {
                     warning: warning.map(|text| format!("{} {text}", node.name)),
                     role: status.role,
                     lsn: Some(status.lsn),
-                    metrics: status.metrics,
+                    metrics,
+                    histograms,
                     ..report
                 }
             }

@@ -1,8 +1,8 @@
 //! The Redis commands that stock clients send to set up and probe a connection.
 
-use std::collections::BTreeMap;
 use std::fmt::Write;
 
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, PAGE_SIZE, Result};
 use porthold_net::{Access, IsolationCause};
 use porthold_protocol::resp::{Arguments, Protocol, RespBuffer};
@@ -276,13 +276,14 @@ fn format_info(names: Arguments<'_>, port: &PortState) -> String {
             ("horizon", &status.log.retention.horizon),
         ],
     );
-    let mut metrics = BTreeMap::new();
+    let mut metrics = Registry::new();
     if selects_all || has_name("Stats") {
         port.compute.collect_metrics(&mut metrics);
         health.collect_metrics(&mut metrics);
         port.collect_metrics(&mut metrics);
     }
-    let fields: Vec<_> = metrics.iter().map(|(key, value)| (key.as_str(), value as _)).collect();
+    let values = metrics.to_values();
+    let fields: Vec<_> = values.iter().map(|(key, value)| (key.as_str(), value as _)).collect();
     add_section("Stats", &fields);
     text
 }

@@ -1,7 +1,6 @@
 //! What a compute node tells load balancers: its role, whether it reaches the services, and whether
 //! its replay keeps up.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,6 +10,7 @@ use porthold_client::admin::{ProcessStatus, call_admin};
 use porthold_client::{LogClient, PageClient};
 use porthold_compute::{Compute, ComputeConfig};
 use porthold_core::PageService;
+use porthold_core::metrics::Registry;
 use porthold_net::{IsolationCause, LastContact};
 use porthold_protocol::NodeState;
 use tokio::time::{Instant, sleep};
@@ -34,8 +34,8 @@ pub(crate) struct Health {
 
 impl Health {
     /// Replaces the compute's own `is_primary`, which is what it last heard, however long ago.
-    pub(crate) fn collect_metrics(self, metrics: &mut BTreeMap<String, f64>) {
-        metrics.insert("is_primary".into(), self.is_primary.into());
+    pub(crate) fn collect_metrics(self, registry: &mut Registry) {
+        registry.set_gauge("is_primary", "1 on the compute that commits.", self.is_primary);
     }
 }
 
@@ -176,6 +176,6 @@ async fn has_ready_candidate(port: &PortState) -> bool {
         status.node.state == NodeState::Running
             && status.isolation.is_none()
             // Isolation is reported after 5 s, and may have begun just after this compute's.
-            && status.node.metrics.get("unreachable_shards") == Some(&0.0)
+            && status.metrics.get("unreachable_shards") == Some(&0.0)
     })
 }

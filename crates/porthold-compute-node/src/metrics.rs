@@ -1,42 +1,57 @@
 //! The counters of one event loop.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use porthold_core::Error;
+use porthold_core::metrics::Registry;
 
 porthold_core::define_counters! {
+    /// Commands received.
     Commands => "port_commands_total",
+    /// Reads answered without waiting.
     ImmediateReads => "port_immediate_reads_total",
+    /// Reads that waited for a page or an LSN.
     DeferredReads => "port_deferred_reads_total",
+    /// Pipelined reads repeated at the LSN of an earlier reply.
     RepeatedReads => "port_repeated_reads_total",
+    /// Commits started.
     Commits => "port_commits_total",
+    /// Commits answered with an LSN.
     AcknowledgedCommits => "port_acknowledged_commits_total",
+    /// Commands refused for lack of processor time.
     ShedCommands => "port_shed_commands_total",
+    /// Connections closed because they made no progress.
     StalledConnections => "port_stalled_connections_total",
+    /// Connections moved to another worker.
     TransferredConnections => "port_transferred_connections_total",
+    /// TIMEOUT replies.
     TimeoutErrors => "port_timeout_errors_total",
+    /// OVERLOADED replies.
     OverloadedErrors => "port_overloaded_errors_total",
+    /// LOADING replies.
     LoadingErrors => "port_loading_errors_total",
+    /// TOOOLD replies.
     TooOldErrors => "port_too_old_errors_total",
+    /// CONFLICT replies.
     ConflictErrors => "port_conflict_errors_total",
+    /// READONLY replies.
     ReadOnlyErrors => "port_read_only_errors_total",
+    /// Replies that left a commit's outcome unknown.
     UnknownErrors => "port_unknown_errors_total",
+    /// Commands refused for a missing or wrong token.
     AuthenticationErrors => "port_authentication_errors_total",
+    /// Other error replies.
     OtherErrors => "port_other_errors_total",
 }
 
-/// Counters with a single writer, on cache lines of their own.
+/// Only the owning event loop writes them, so they need no atomic addition.
 #[derive(Debug, Default)]
-#[repr(align(128))]
-pub(crate) struct Counters([AtomicU64; COUNTER_NAMES.len()]);
+pub(crate) struct LoopMetrics {
+    counters: Counters,
+}
 
-impl Counters {
-    /// Only the owning event loop calls it, so it needs no atomic addition.
+impl LoopMetrics {
     #[inline]
     pub(crate) fn increment(&self, counter: Counter) {
-        let value = &self.0[counter as usize];
-        value.store(value.load(Ordering::Relaxed) + 1, Ordering::Relaxed);
+        self.counters.add_exclusive(counter, 1);
     }
 
     pub(crate) fn count_error(&self, error: &Error) {
@@ -53,10 +68,7 @@ impl Counters {
         });
     }
 
-    /// Adds each counter to the entry of its name.
-    pub(crate) fn accumulate(&self, output: &mut BTreeMap<String, f64>) {
-        for (name, value) in COUNTER_NAMES.iter().zip(&self.0) {
-            *output.entry((*name).to_owned()).or_default() += value.load(Ordering::Relaxed) as f64;
-        }
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
+        self.counters.collect_metrics(registry);
     }
 }

@@ -1,6 +1,5 @@
 //! A compute node: the service clients, the compute and its client port.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use futures::future::BoxFuture;
 use porthold_client::{LogClient, PageClient};
 use porthold_compute::{Compute, ComputeConfig, Explanation, Position, SharedMemoryConfig};
 use porthold_config::{ClusterConfig, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, Error, Lsn, Result};
 use porthold_net::{FramedService, IsolationCause};
 use porthold_protocol::{
@@ -167,9 +167,8 @@ pub async fn start_node_with(
 }
 
 impl Node for ComputeNode {
-    fn get_status(&self) -> NodeStatus {
-        let status = self.compute.get_status();
-        let mut metrics = BTreeMap::new();
+    fn gather_metrics(&self) -> Registry {
+        let mut metrics = Registry::new();
         let health = self.health.check_health(&self.compute);
         self.compute.collect_metrics(&mut metrics);
         health.collect_metrics(&mut metrics);
@@ -187,6 +186,12 @@ impl Node for ComputeNode {
         if let Some((prewarmer, _)) = &self.prewarm {
             prewarmer.collect_metrics(&mut metrics);
         }
+        metrics
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let status = self.compute.get_status();
+        let health = self.health.check_health(&self.compute);
         NodeStatus {
             role: if health.is_primary { Role::Primary } else { Role::Replica },
             state: match self.describe_failure() {
@@ -195,7 +200,6 @@ impl Node for ComputeNode {
                 None => NodeState::Loading,
             },
             lsn: status.visible_lsn,
-            metrics,
         }
     }
 

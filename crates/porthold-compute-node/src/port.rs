@@ -1,6 +1,5 @@
 //! Starts and stops a client port, and holds what its connections share.
 
-use std::collections::BTreeMap;
 use std::io::{self};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -8,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use porthold_compute::Compute;
 use porthold_config::{NodeConfig, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseIdentity, Deadline, LogService};
 use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
 use tokio::net::{TcpListener, UnixListener};
@@ -19,7 +19,7 @@ use crate::event_loop::{NewConnection, Selector, run_event_loop};
 use crate::health::{Health, HealthMonitor, watch_isolation};
 use crate::limits::{BufferBudget, Limits};
 use crate::local_readers::{PrimaryClient, ReaderSocket, accept_readers};
-use crate::metrics::Counters;
+use crate::metrics::LoopMetrics;
 use crate::peers::membership::Membership;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
@@ -30,7 +30,7 @@ const MIN_WORKERS_FOR_DEDICATED_SEQUENCER: usize = 4;
 /// The part of an event loop that other threads see.
 #[derive(Debug, Default)]
 pub(crate) struct LoopState {
-    pub(crate) counters: Counters,
+    pub(crate) counters: LoopMetrics,
     pub(crate) connection_count: AtomicUsize,
     /// The recent load of the loop's thread.
     pub(crate) load_percent: AtomicUsize,
@@ -82,15 +82,24 @@ impl PortState {
         self.loops.iter().map(|state| state.connection_count.load(Ordering::Relaxed)).sum()
     }
 
-    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
-        let mut metrics = BTreeMap::from([
-            ("port_connections".into(), self.count_connections() as f64),
-            ("port_shared_buffer_bytes".into(), self.budget.get_used_bytes() as f64),
-            ("port_shared_waiting_bytes".into(), self.waiting_budget.get_used_bytes() as f64),
-        ]);
-        self.connections.collect_metrics("port", &mut metrics);
-        self.loops.iter().for_each(|state| state.counters.accumulate(&mut metrics));
-        output.append(&mut metrics);
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
+        registry.add_gauge(
+            "port_connections",
+            "Connections that the workers serve.",
+            self.count_connections(),
+        );
+        registry.add_gauge(
+            "port_shared_buffer_bytes",
+            "Shared memory budget in use for requests and replies.",
+            self.budget.get_used_bytes(),
+        );
+        registry.add_gauge(
+            "port_shared_waiting_bytes",
+            "Shared memory budget in use for commands that wait.",
+            self.waiting_budget.get_used_bytes(),
+        );
+        self.connections.collect_metrics("port", registry);
+        self.loops.iter().for_each(|state| state.counters.collect_metrics(registry));
     }
 }
 
@@ -203,9 +212,9 @@ impl ClientPort {
         })
     }
 
-    /// Adds the port's counters and gauges to `output`, by Prometheus name.
-    pub fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
-        self.state.collect_metrics(output);
+    /// Adds the port's counters and gauges to `registry`.
+    pub fn collect_metrics(&self, registry: &mut Registry) {
+        self.state.collect_metrics(registry);
     }
 
     /// Stops accepting connections and requests, and answers the running commands until `deadline`.

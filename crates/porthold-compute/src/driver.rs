@@ -16,6 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::append_queue::Batch;
 use crate::election::{Condition, Elector, Promotion, RoleChange, RoleRequest};
+use crate::metrics::Counter;
 use crate::pins::advance_horizon;
 use crate::replay::Replayer;
 use crate::sequencer::Sequencer;
@@ -66,7 +67,7 @@ pub(crate) async fn run_driver(
             let gaps = shared.log.get_lineage().gaps().clone();
             let sequencer = Sequencer::new(writer.clone(), ids, retention, gaps, &shared.config);
             shared.open_sequencer(sequencer);
-            shared.counters.promotions.fetch_add(1, Ordering::Relaxed);
+            shared.counters.increment(Counter::Promotions);
         }
         shared.is_promoting.store(false, Ordering::Relaxed);
         // Fails, as intended, every time but the first.
@@ -129,7 +130,7 @@ async fn write_log(
             (batches, queue.has_free_append())
         };
         for batch in batches {
-            shared.counters.appends.fetch_add(1, Ordering::Relaxed);
+            shared.counters.increment(Counter::Appends);
             appends.push_back(writer.append(batch.clone()).map(|result| result.map(|()| batch)));
         }
         // Replies come after sending, so that the log does not wait for their wakeups.

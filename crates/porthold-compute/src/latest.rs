@@ -15,6 +15,7 @@ use thread_local::ThreadLocal;
 use tokio::sync::SetOnce;
 use tokio::time::{timeout, timeout_at};
 
+use crate::metrics::Counter;
 use crate::shared::Shared;
 
 /// After this long, each read of a group continues alone, until its own deadline.
@@ -74,12 +75,12 @@ impl Shared {
         if let Ok(end_lsn) = self.confirm_end(group.deadline).await {
             group.end_lsn.set(end_lsn).expect("a group has one task");
             if end_lsn > self.cache.visible_lsn() {
-                self.counters.delayed_latest_groups.fetch_add(1, Ordering::Relaxed);
+                self.counters.increment(Counter::DelayedLatestGroups);
                 self.feed.signal_demand();
                 let _ = self.cache.wait_for_lsn(end_lsn, group.deadline).await;
             }
         }
-        self.counters.latest_groups.fetch_add(1, Ordering::Relaxed);
+        self.counters.increment(Counter::LatestGroups);
         group.finished.set(()).expect("a group has one task");
     }
 

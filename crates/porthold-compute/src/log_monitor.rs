@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::Compute;
+use crate::metrics::Counter;
 use crate::shared::{RETRY_DELAY, Shared};
 use crate::uptime::Expiry;
 
@@ -170,7 +171,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
             interval = Duration::ZERO;
         }
         let result = shared.divergence.check_result(result);
-        shared.counters.status_rounds.fetch_add(1, Ordering::Relaxed);
+        shared.counters.increment(Counter::StatusRounds);
         let has_failed = result.is_err();
         match &result {
             Ok(status) => {

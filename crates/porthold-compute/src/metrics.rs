@@ -1,67 +1,78 @@
 //! A compute's measurements.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+
+use porthold_core::metrics::Registry;
 
 use crate::Compute;
 
-#[derive(Default)]
-pub(crate) struct Counters {
-    pub applied_commits: AtomicU64,
-    pub appends: AtomicU64,
-    pub conflicts: AtomicU64,
-    pub duplicates: AtomicU64,
-    pub future_ids: AtomicU64,
-    pub latest_groups: AtomicU64,
-    pub delayed_latest_groups: AtomicU64,
-    pub refusals: AtomicU64,
-    pub promotions: AtomicU64,
-    pub replay_errors: AtomicU64,
-    pub replay_skips: AtomicU64,
-    pub status_rounds: AtomicU64,
+porthold_core::define_counters! {
+    /// Commits applied from the log.
+    AppliedCommits => "applied_commits_total",
+    /// Batches appended to the log.
+    Appends => "appends_total",
+    /// Commits whose check failed.
+    Conflicts => "commit_conflicts_total",
+    /// Resent commits that got their earlier outcome.
+    Duplicates => "commit_duplicates_total",
+    /// Commit ids dated in the future.
+    FutureIds => "commit_future_ids_total",
+    /// Commits refused for the log's queue or the id budget.
+    Refusals => "commit_refusals_total",
+    /// Waits for the log's end, each shared by a group of LATEST reads.
+    LatestGroups => "latest_groups_total",
+    /// Groups of LATEST reads that also waited for replay.
+    DelayedLatestGroups => "latest_groups_delayed_total",
+    /// Times that this compute became the primary.
+    Promotions => "promotions_total",
+    /// Errors of the log subscription.
+    ReplayErrors => "replay_errors_total",
+    /// Times that replay skipped to the log's end.
+    ReplaySkips => "replay_skips_total",
+    /// Requests for the log's status.
+    StatusRounds => "log_status_rounds_total",
 }
 
 impl Compute {
-    /// Adds the compute's and the cache's measurements to `metrics`, by Prometheus name.
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+    /// Adds the compute's and the cache's measurements to `registry`.
+    pub fn collect_metrics(&self, registry: &mut Registry) {
         let shared = &*self.shared;
-        shared.cache.collect_metrics(metrics);
-        let mut add_metric = |name: &str, value: u64| metrics.insert(name.into(), value as f64);
-        let counters = &shared.counters;
-        for (name, counter) in [
-            ("applied_commits_total", &counters.applied_commits),
-            ("appends_total", &counters.appends),
-            ("commit_conflicts_total", &counters.conflicts),
-            ("commit_duplicates_total", &counters.duplicates),
-            ("commit_future_ids_total", &counters.future_ids),
-            ("commit_refusals_total", &counters.refusals),
-            ("latest_groups_total", &counters.latest_groups),
-            ("latest_groups_delayed_total", &counters.delayed_latest_groups),
-            ("promotions_total", &counters.promotions),
-            ("replay_errors_total", &counters.replay_errors),
-            ("replay_skips_total", &counters.replay_skips),
-            ("log_status_rounds_total", &counters.status_rounds),
-        ] {
-            add_metric(name, counter.load(Ordering::Relaxed));
-        }
+        shared.cache.collect_metrics(registry);
+        shared.counters.collect_metrics(registry);
         let status = self.get_status();
-        add_metric("is_primary", status.is_primary.into());
-        add_metric("is_stale", (!shared.is_fresh()).into());
-        add_metric("epoch", status.log.epoch.0);
+        let retention = &status.log.retention;
         let lag_bytes =
             shared.log.get_lineage().gaps().count_log_bytes(status.visible_lsn, status.log.end_lsn);
-        add_metric("replay_lag_bytes", lag_bytes);
-        add_metric("retention_horizon_lsn", status.log.retention.horizon.0);
-        add_metric("pins", status.log.retention.pins.len() as u64);
+        registry.add_gauge("is_primary", "1 on the compute that commits.", status.is_primary);
+        registry.add_gauge(
+            "is_stale",
+            "1 while the log's end is not recently known.",
+            !shared.is_fresh(),
+        );
+        registry.add_gauge(
+            "epoch",
+            "The log's epoch, which each promotion raises.",
+            status.log.epoch.0,
+        );
+        registry.add_gauge("replay_lag_bytes", "Log bytes that are not applied yet.", lag_bytes);
+        registry.add_gauge("retention_horizon_lsn", "The oldest readable LSN.", retention.horizon);
+        registry.add_gauge("pins", "Pinned snapshots.", retention.pins.len());
         // A large commit can hold the lock for a second, and a status request must not wait.
-        if let Some(guard) = shared.sequencer.try_lock_for(Duration::from_millis(1))
-            && let Some(sequencer) = &*guard
-        {
-            add_metric("commit_bytes_in_flight", sequencer.queue.get_bytes_in_flight() as u64);
-            add_metric("overlay_pages", sequencer.get_overlay_page_count() as u64);
-            add_metric("write_lock_grants_total", sequencer.lock.get_grant_count());
-            add_metric("write_lock_waiters", sequencer.lock.count_waiters() as u64);
+        let Some(guard) = shared.sequencer.try_lock_for(Duration::from_millis(1)) else { return };
+        if let Some(sequencer) = &*guard {
+            let (byte_count, page_count) =
+                (sequencer.queue.get_bytes_in_flight(), sequencer.get_overlay_page_count());
+            let (grant_count, waiter_count) =
+                (sequencer.lock.get_grant_count(), sequencer.lock.count_waiters());
+            drop(guard);
+            registry.add_gauge("commit_bytes_in_flight", "Unacknowledged log bytes.", byte_count);
+            registry.add_gauge("overlay_pages", "Pages with unacknowledged changes.", page_count);
+            registry.add_counter(
+                "write_lock_grants_total",
+                "Grants of the write lock.",
+                grant_count,
+            );
+            registry.add_gauge("write_lock_waiters", "Waiters for the write lock.", waiter_count);
         }
     }
 }

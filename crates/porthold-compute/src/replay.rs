@@ -14,6 +14,7 @@ use porthold_core::{
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
+use crate::metrics::Counter;
 use crate::shared::{RETRY_DELAY, Shared};
 
 /// Changes applied between two publications.
@@ -80,7 +81,7 @@ impl Replayer {
             let Err(error) = self.replay_subscription().await else { continue };
             let lsn = self.shared.cache.visible_lsn();
             tracing::warn!(%error, %lsn, "replay was interrupted");
-            self.shared.counters.replay_errors.fetch_add(1, Ordering::Relaxed);
+            self.shared.counters.increment(Counter::ReplayErrors);
             failures = (lsn, if failures.0 == lsn { failures.1 + 1 } else { 1 });
             if matches!(error, Error::TooOld { .. }) || failures.1 >= MAX_FAILURE_COUNT {
                 self.skip_to_end().await;
@@ -148,7 +149,7 @@ impl Replayer {
                 if has_gap { CacheWriter::skip_to } else { CacheWriter::publish };
             self.publish(retention, |writer| raise_visible_lsn(writer, end_lsn));
             self.commit_lsn = commit_lsn;
-            self.shared.counters.applied_commits.fetch_add(commit_count, Ordering::Relaxed);
+            self.shared.counters.add(Counter::AppliedCommits, commit_count);
             chunk_count += 1;
             if chunk_count % CHUNKS_PER_YIELD == 0 {
                 yield_now().await;
@@ -213,7 +214,7 @@ impl Replayer {
             self.update_lineage();
             self.publish(Some(retention), |writer| writer.skip_to(end_lsn));
             self.applied_lsn = end_lsn;
-            self.shared.counters.replay_skips.fetch_add(1, Ordering::Relaxed);
+            self.shared.counters.increment(Counter::ReplaySkips);
         }
     }
 

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use porthold_core::{
     CommitIdEntry, CommitIdSearch, DatedIdSearch, Deadline, Epoch, Error, IdAge, LogWriter, Lsn,
@@ -20,7 +19,7 @@ use crate::change_set::ChangeSet;
 use crate::commit_ids::CommitIdTable;
 use crate::forgotten_ids::check_id_age;
 use crate::inbox::{PageList, Reply, ReplySender, Request};
-use crate::metrics::Counters;
+use crate::metrics::{Counter, Counters};
 use crate::pins::PinTimer;
 use crate::queue_delay::LogWait;
 use crate::snapshot::check_token_issued;
@@ -229,12 +228,12 @@ impl Sequencer {
         self.working_set.clear();
         self.remove_readers(&commit.pages);
         let counter = match &decision {
-            Ok(Decision { verdict: Verdict::Duplicate, .. }) => &counters.duplicates,
-            Ok(Decision { verdict: Verdict::Conflict(_), .. }) => &counters.conflicts,
-            Err(Error::Overloaded { .. } | Error::IdBudgetFull) => &counters.refusals,
+            Ok(Decision { verdict: Verdict::Duplicate, .. }) => Counter::Duplicates,
+            Ok(Decision { verdict: Verdict::Conflict(_), .. }) => Counter::Conflicts,
+            Err(Error::Overloaded { .. } | Error::IdBudgetFull) => Counter::Refusals,
             _ => return decision,
         };
-        counter.fetch_add(1, Ordering::Relaxed);
+        counters.increment(counter);
         decision
     }
 
@@ -335,7 +334,7 @@ impl Sequencer {
         }
         let durability = self.append_working_set(Outcome { conflict, ..outcome })?;
         if outcome.age != commit.transaction.outcome.age {
-            counters.future_ids.fetch_add(1, Ordering::Relaxed);
+            counters.increment(Counter::FutureIds);
         }
         Ok(Decision { durability, verdict: conflict.map_or(Verdict::Appended, Verdict::Conflict) })
     }

@@ -72,7 +72,7 @@ pub(crate) struct Shared {
     pub inbox: CachePadded<Mutex<Inbox>>,
     /// Wakes the driver for commits, a new log status or a change of `is_replay_paused`.
     pub driver_wakeup: CachePadded<Notify>,
-    pub counters: CachePadded<Counters>,
+    pub counters: Counters,
 }
 
 impl Shared {

@@ -2,7 +2,6 @@
 
 mod affinity;
 mod age_set;
-mod counters;
 mod dated_ids;
 mod divergence;
 mod error;
@@ -15,6 +14,7 @@ mod initial_page;
 mod lineage;
 mod lock;
 mod log_service;
+pub mod metrics;
 mod outcome;
 mod page_service;
 mod page_set;

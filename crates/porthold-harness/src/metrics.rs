@@ -221,6 +221,7 @@ mod tests {
                 warning: None,
                 build: None,
                 metrics: [("cache_reads_total".into(), read_count)].into(),
+                histograms: BTreeMap::new(),
             };
             metrics.add_reports(vec![report], 0, second * 1_000_000);
         }

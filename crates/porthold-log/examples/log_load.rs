@@ -14,6 +14,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use porthold_client::LogClient;
 use porthold_config::ClusterConfig;
+use porthold_core::metrics::Registry;
 use porthold_core::{
     CommitId, Deadline, LogBatch, LogIndex, LogService, LogWriter, Lsn, PageChangesRequest, PageId,
     Patch, Priority, Result, encode_commit,
@@ -162,7 +163,7 @@ async fn measure_reads(cluster: &Cluster, rate: u64) -> Result<()> {
         let set = log.read_compact_changed_pages(Lsn(0), through_lsn, create_deadline()).await?;
         (through_lsn, count) = (set.after_lsn, count + set.pages.len());
     }
-    let mut metrics = Default::default();
+    let mut metrics = Registry::new();
     log.collect_metrics(&mut metrics);
     let bytes = metrics["log_page_set_bytes_total"];
     println!("page sets: {count} pages, {bytes} bytes in {:?}", start.elapsed());

@@ -9,6 +9,7 @@ mod flow_control;
 mod identity;
 mod index;
 mod maintenance;
+mod metrics;
 mod node;
 mod observations;
 mod options;

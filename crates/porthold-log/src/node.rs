@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use porthold_config::Role;
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, Incarnation, Lsn, Result};
 use porthold_net::IsolationCause;
 use porthold_protocol::wire::{LogDiskCondition, LogManifest};
@@ -212,50 +213,16 @@ impl Node for LogNode {
             (None, Ok(_)) => NodeState::Running,
             (None, Err(_)) => NodeState::Loading,
         };
-        let view = shared.get_consensus().ok().map(|consensus| consensus.view.borrow().clone());
-        let (result_cache_bytes, result_miss_count) = shared.index.get_result_cache_usage();
-        let mut values = vec![
-            ("log_term", shared.term.load(Ordering::Relaxed)),
-            ("log_forwarded_streams", Arc::strong_count(&shared.forwarded_streams) as u64 - 1),
-            ("log_is_leader", view.is_some_and(|view| view.leadership.is_some()).into()),
-            ("log_is_current", shared.is_current().into()),
-            ("log_is_disk_low", shared.is_disk_low.load(Ordering::Relaxed).into()),
-            ("log_is_disk_full", shared.is_disk_full.load(Ordering::Relaxed).into()),
-            ("log_undated_id_bytes", shared.undated_id_bytes.load(Ordering::Relaxed)),
-            ("log_id_budget_bytes", shared.id_budget_bytes.load(Ordering::Relaxed)),
-            (
-                "log_id_budget_remaining_seconds",
-                shared.id_budget_remaining_seconds.load(Ordering::Relaxed),
-            ),
-            ("log_dated_id_bytes", shared.dated_id_bytes.load(Ordering::Relaxed)),
-            ("log_subscribers", shared.subscribers.receiver_count() as u64),
-            ("log_shard_subscribers", shared.shard_subscribers.receiver_count() as u64),
-            ("log_shard_split_bytes_total", shared.shard_cache.split_bytes.load(Ordering::Relaxed)),
-            (
-                "log_max_bytes_per_second",
-                shared.flow_control.compute_max_rate().unwrap_or(0.0) as u64,
-            ),
-            ("log_result_cache_bytes", result_cache_bytes),
-            ("log_result_cache_misses_total", result_miss_count),
-            ("log_observed_lsn", shared.observations.get_highest_lsn()),
-            ("log_indexed_lsn", shared.index.get_end_lsn().0),
-            ("log_merged_pages_total", shared.index.get_merged_page_count()),
-        ];
-        values.extend(shared.index.list_size_metrics());
-        let mut lsn = Lsn(0);
-        if let Some(storage) = shared.storage.get() {
-            let table = storage.table.read();
-            lsn = Lsn(table.get_committed().end_lsn);
-            values.push(("log_start_lsn", table.get_checkpoint().end_lsn));
-            let gap = table.get_committed().get_gaps().last();
-            values.push(("log_gap_after_lsn", gap.map_or(0, |gap| gap.after_lsn)));
-            values.push(("log_gap_through_lsn", gap.map_or(0, |gap| gap.through_lsn)));
-            values.push(("log_entries_total", table.get_committed().index));
-            values.push(("log_segments", table.count_segments() as u64));
-        }
-        let mut metrics = values.iter().map(|&(name, value)| (name.into(), value as f64)).collect();
-        self.page_reads.collect_metrics("log_page_reads", &mut metrics);
-        NodeStatus { role: Role::Log, state, lsn, metrics }
+        let end_lsn =
+            shared.storage.get().map(|storage| storage.table.read().get_committed().end_lsn);
+        NodeStatus { role: Role::Log, state, lsn: Lsn(end_lsn.unwrap_or(0)) }
+    }
+
+    fn gather_metrics(&self) -> Registry {
+        let mut registry = Registry::new();
+        self.shared.collect_metrics(&mut registry);
+        self.page_reads.collect_metrics("log_page_reads", &mut registry);
+        registry
     }
 
     fn find_isolation(&self) -> Option<IsolationCause> {

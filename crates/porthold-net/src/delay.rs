@@ -10,6 +10,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
 use porthold_core::Result;
+use porthold_core::metrics::Registry;
 use rand::Rng;
 
 use crate::timer::Timer;
@@ -98,8 +99,9 @@ impl Delay {
     }
 
     /// Adds quantiles of the delivered delay, and of the time from due to released, under `prefix`.
-    pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
+    pub fn collect_metrics(&self, prefix: &str, registry: &mut Registry) {
         let statistics = self.statistics.lock();
+        let help = "A quantile of the delay that tests inject, or of its overshoot. It is not a real wait.";
         for (name, histogram, quantile) in [
             ("p1", &statistics.delivered_micros, 0.01),
             ("p50", &statistics.delivered_micros, 0.5),
@@ -108,7 +110,7 @@ impl Delay {
             ("overshoot_p99", &statistics.overshoot_micros, 0.99),
         ] {
             let seconds = histogram.value_at_quantile(quantile) as f64 / 1e6;
-            metrics.insert(format!("{prefix}_{name}_seconds"), seconds);
+            registry.add_gauge(format!("{prefix}_injected_delay_{name}_seconds"), help, seconds);
         }
     }
 

@@ -3,12 +3,12 @@
 //! Each end sends its preface, and acts on nothing that the other sends unless their ranges overlap.
 //! See `journal/design/version-negotiation.md`.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
+use porthold_core::metrics::Registry;
 use porthold_protocol::version::{PREFACE_MAGIC, PROTOCOL_VERSIONS, Preface, VersionRange};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_util::io::{ReaderStream, StreamReader};
@@ -74,8 +74,12 @@ impl VersionMismatch {
     }
 
     /// Adds the count of the process's refusals.
-    pub fn collect_metrics(metrics: &mut BTreeMap<String, f64>) {
-        metrics.insert("incompatible_connections_total".into(), REFUSALS.lock().count as f64);
+    pub fn collect_metrics(registry: &mut Registry) {
+        registry.add_counter(
+            "incompatible_connections_total",
+            "Connections refused for lack of a common protocol version.",
+            REFUSALS.lock().count,
+        );
     }
 
     /// Returns the mismatch that caused `error`, if one did.

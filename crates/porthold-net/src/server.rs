@@ -1,11 +1,11 @@
 //! The server side of the connections between nodes.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Weak;
 use std::time::Duration;
 
 use futures::stream::{Stream, StreamExt};
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, Result};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -78,8 +78,8 @@ pub fn require_write_access<T>(request: &Request<T>) -> Result<(), Status> {
 
 impl Transport {
     /// Adds the measurements of the port that [`Self::serve`] serves.
-    pub fn collect_port_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        self.port.connections.collect_metrics("port", metrics);
+    pub fn collect_port_metrics(&self, registry: &mut Registry) {
+        self.port.connections.collect_metrics("port", registry);
     }
 
     /// Serves `routes` and the `framed` services on `listener`, to callers with either token, until

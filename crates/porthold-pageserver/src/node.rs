@@ -1,13 +1,12 @@
 //! Starts a page node, and answers for it to the node process.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{self, BoxFuture};
 use parking_lot::Mutex;
 use porthold_client::LogClient;
 use porthold_config::Role;
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, LogService, Result, Shard};
 use porthold_net::{IsolationCause, LastContact};
 use porthold_protocol::wire::page_listing_server::PageListingServer;
@@ -124,25 +123,40 @@ struct PageNode {
 }
 
 impl Node for PageNode {
-    fn get_status(&self) -> NodeStatus {
+    fn gather_metrics(&self) -> Registry {
         let (shared, store) = (&self.shared, self.shared.store.get());
-        let progress = store.get_progress();
-        let failed_flush_count = shared.failed_flush_count.load(Relaxed);
-        let mut metrics = BTreeMap::new();
-        store.collect_metrics(&mut metrics);
-        shared.server.collect_metrics("fetches", &mut metrics);
-        for (name, value) in [
-            ("durable_lsn", progress.durable_lsn.0),
-            ("failed_flushes", failed_flush_count),
-            ("damaged_stores_total", shared.damage_count.load(Relaxed)),
-            ("rebuilds_total", shared.rebuild_count.load(Relaxed)),
-        ] {
-            metrics.insert(name.into(), value as f64);
-        }
+        let mut registry = Registry::new();
+        store.collect_metrics(&mut registry);
+        shared.server.collect_metrics("fetches", &mut registry);
+        registry.add_gauge(
+            "durable_lsn",
+            "The LSN that is flushed.",
+            store.get_progress().durable_lsn,
+        );
+        registry.add_gauge(
+            "failed_flushes",
+            "Consecutive flushes that failed.",
+            &shared.failed_flush_count,
+        );
+        registry.add_counter(
+            "damaged_stores_total",
+            "Times that the store was found damaged.",
+            &shared.damage_count,
+        );
+        registry.add_counter(
+            "rebuilds_total",
+            "Rebuilds from another copy.",
+            &shared.rebuild_count,
+        );
+        registry
+    }
+
+    fn get_status(&self) -> NodeStatus {
+        let (shared, progress) = (&self.shared, self.shared.store.get().get_progress());
         // A node that cannot write needs an operator, although it still serves what it has.
         let cannot_write = shared.has_write_failure();
         let state = if cannot_write { NodeState::Failed } else { *shared.state.lock() };
-        NodeStatus { role: Role::Page, state, lsn: progress.applied_lsn, metrics }
+        NodeStatus { role: Role::Page, state, lsn: progress.applied_lsn }
     }
 
     fn describe_failure(&self) -> Option<String> {

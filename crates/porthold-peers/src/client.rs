@@ -1,11 +1,11 @@
 //! The copy sources through which a cache asks its peers.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use porthold_cache::{Cache, CopySource, PageCopy};
+use porthold_core::metrics::Registry;
 use porthold_core::{LogService, PageId, PageRequest, Sink, Source};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -65,8 +65,8 @@ impl PeerClient {
     }
 
     /// Adds the client's measurements.
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        porthold_protocol::add_metrics(metrics, "peer", &self.context.counters);
+    pub fn collect_metrics(&self, registry: &mut Registry) {
+        self.context.counters.collect_metrics(registry);
         let mut is_bypassed = Vec::new();
         for lane in &self.lanes {
             let links = lane.links.read();
@@ -76,7 +76,11 @@ impl PeerClient {
             }
         }
         let bypassed_count = is_bypassed.into_iter().filter(|&is_bypassed| is_bypassed).count();
-        metrics.insert("peer_bypassed_replicas".into(), bypassed_count as f64);
+        registry.add_gauge(
+            "peer_bypassed_replicas",
+            "Replicas that are not asked for all of their pages.",
+            bypassed_count,
+        );
     }
 
     pub(crate) fn set_cache(&self, cache: &Arc<Cache>) {

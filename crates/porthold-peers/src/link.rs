@@ -4,8 +4,6 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
@@ -42,11 +40,13 @@ pub(crate) struct LinkContext {
     pub counters: Counters,
 }
 
-#[derive(Default, serde::Serialize)]
-pub(crate) struct Counters {
-    reads_total: AtomicU64,
-    connection_failures_total: AtomicU64,
-    unproved_images_total: AtomicU64,
+porthold_core::define_counters! {
+    /// Pages requested from other replicas.
+    Reads => "peer_reads_total",
+    /// Connections to peers that broke or could not be opened.
+    ConnectionFailures => "peer_connection_failures_total",
+    /// Images dropped because they could not prove their history.
+    UnprovedImages => "peer_unproved_images_total",
 }
 
 impl LinkContext {
@@ -129,7 +129,7 @@ pub(crate) async fn run_link(link: Arc<Link>, context: Arc<LinkContext>, peer_in
             continue;
         };
         tracing::debug!(peer_index, %error, "a connection to a peer failed");
-        context.counters.connection_failures_total.fetch_add(1, Relaxed);
+        context.counters.increment(Counter::ConnectionFailures);
         if driver.has_received_image {
             reconnect_delay = MIN_RECONNECT_DELAY;
         }
@@ -270,7 +270,7 @@ impl<'a> Driver<'a> {
             arrivals.waker.get_or_insert_with(|| context.waker().clone());
         }
         let Some(last_read) = self.arrived_reads.last() else { return };
-        self.context.counters.reads_total.fetch_add(self.arrived_reads.len() as u64, Relaxed);
+        self.context.counters.add(Counter::Reads, self.arrived_reads.len() as u64);
         self.last_page = last_read.request.page;
         self.last_read_at = Instant::now();
         let check_at = self.last_read_at + MIN_HEDGE_DELAY;
@@ -368,7 +368,7 @@ impl<'a> Driver<'a> {
                     Ok(Some(PageCopy { image, later_changes: None }))
                 }
                 PeerOutcome::Image(image, _) => {
-                    self.context.counters.unproved_images_total.fetch_add(1, Relaxed);
+                    self.context.counters.increment(Counter::UnprovedImages);
                     let lsn = image.through_lsn;
                     Err(Error::Corrupt(format!("the peer has another history at lsn={lsn}")))
                 }

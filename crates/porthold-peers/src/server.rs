@@ -1,13 +1,12 @@
 //! What the sessions that serve a compute's peers share.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use porthold_cache::Cache;
 use porthold_compute::Compute;
 use porthold_core::Result;
+use porthold_core::metrics::Registry;
 use tokio::sync::Semaphore;
 
 use crate::client::PeerClient;
@@ -36,11 +35,13 @@ pub struct PeerServer {
     turns: Vec<WorkerTurn>,
 }
 
-#[derive(Default, serde::Serialize)]
-pub(crate) struct Counters {
-    pub hits_total: AtomicU64,
-    pub misses_total: AtomicU64,
-    pub refusals_total: AtomicU64,
+porthold_core::define_counters! {
+    /// Pages served to other replicas from the cache.
+    Hits => "peer_served_hits_total",
+    /// Pages requested by other replicas that were not cached.
+    Misses => "peer_served_misses_total",
+    /// Requests of other replicas that were refused.
+    Refusals => "peer_served_refusals_total",
 }
 
 /// Makes all sessions of a worker share one turn of its run queue. With a turn each, forty peers would
@@ -93,8 +94,8 @@ impl PeerServer {
     }
 
     /// Adds the measurements of the server and its client.
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        porthold_protocol::add_metrics(metrics, "peer_served", &self.counters);
-        self.client.collect_metrics(metrics);
+    pub fn collect_metrics(&self, registry: &mut Registry) {
+        self.counters.collect_metrics(registry);
+        self.client.collect_metrics(registry);
     }
 }

@@ -1,7 +1,6 @@
 //! Serves the reads of one peer's connection.
 
 use std::future::poll_fn;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
@@ -22,6 +21,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::client::OWNER_SOURCE_NAME;
 use crate::link::IDLE_TIMEOUT;
 use crate::network::PeerConnection;
+use crate::server::Counter;
 use crate::server::{PeerServer, WorkerTurn};
 
 /// A client closes an idle connection first, so one that stays silent for this long has lost its client.
@@ -170,8 +170,8 @@ impl<'a> Session<'a> {
         }
         end_frame(self.connection.get_output(), offset);
         self.server.hit_rate.lock().record_frame(&demand_reads);
-        self.server.counters.hits_total.fetch_add(hit_count, Relaxed);
-        self.server.counters.misses_total.fetch_add(miss_count, Relaxed);
+        self.server.counters.add(Counter::Hits, hit_count);
+        self.server.counters.add(Counter::Misses, miss_count);
         Ok(())
     }
 
@@ -185,7 +185,7 @@ impl<'a> Session<'a> {
 
     fn encode_reply(&mut self, reply: &PeerReply) {
         if reply.outcome == PeerOutcome::Refused {
-            self.server.counters.refusals_total.fetch_add(1, Relaxed);
+            self.server.counters.increment(Counter::Refusals);
         }
         reply.encode(self.connection.get_output());
     }

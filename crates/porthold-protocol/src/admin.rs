@@ -1,7 +1,5 @@
 //! The messages of a node's admin port.
 
-use std::collections::BTreeMap;
-
 use porthold_config::Role;
 use porthold_core::{Lsn, PageId};
 use serde::{Deserialize, Serialize};
@@ -28,8 +26,6 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// A compute's visible LSN, a log node's durable LSN, or a page node's applied LSN.
     pub lsn: Lsn,
-    /// Measurements by Prometheus name, without a prefix. Counters end in `_total`.
-    pub metrics: BTreeMap<String, f64>,
 }
 
 /// An operator's command to one node.
@@ -82,12 +78,4 @@ pub struct HotListRequest {
     pub limit: usize,
     /// Whether to leave out the pages that were read only once.
     pub is_reused_only: bool,
-}
-
-/// Adds each numeric field of the struct `values` to the metric `{prefix}_{field}`.
-pub fn add_metrics(metrics: &mut BTreeMap<String, f64>, prefix: &str, values: &impl Serialize) {
-    let values = serde_json::to_value(values).unwrap_or_default();
-    for (name, value) in values.as_object().into_iter().flatten() {
-        *metrics.entry(format!("{prefix}_{name}")).or_default() += value.as_f64().unwrap_or(0.0);
-    }
 }

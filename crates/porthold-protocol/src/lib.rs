@@ -14,6 +14,5 @@ pub mod wire;
 
 pub use admin::{
     AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
-    add_metrics,
 };
 pub use call_error::{CallError, CallResult};

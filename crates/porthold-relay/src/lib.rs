@@ -20,11 +20,11 @@ mod status;
 mod subscription;
 mod topology;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, LogBatch, LogFeed, LogService, LogStatus, Lsn, Result};
 use porthold_routing::EndpointSet;
 use tokio::sync::Semaphore;
@@ -74,8 +74,8 @@ impl RelayedLog {
     }
 
     /// Adds the `relay_` metrics.
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        self.0.collect_metrics(metrics);
+    pub fn collect_metrics(&self, registry: &mut Registry) {
+        self.0.collect_metrics(registry);
     }
 }
 

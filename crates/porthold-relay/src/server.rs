@@ -1,7 +1,6 @@
 //! Serves one child: records from the relay's buffer, and the log's status.
 
 use std::pin::pin;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::Link;
 use crate::link::{create_pacer, describe_unexpected};
+use crate::shared::Counter;
 use crate::shared::Shared;
 use crate::status::MAX_ROUND_COUNT;
 use crate::topology::FAN_OUT;
@@ -104,8 +104,8 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
                 let (start_lsn, end) = (unsent.start_lsn, LogPosition { epoch_id, lsn: position });
                 let chunk = unsent.bytes.split_to(unsent.bytes.len().min(MAX_CHUNK_BYTES));
                 unsent.start_lsn.0 += chunk.len() as u64;
-                shared.counters.sent_bytes_total.fetch_add(chunk.len() as u64, Ordering::Relaxed);
-                shared.counters.sent_messages_total.fetch_add(1, Ordering::Relaxed);
+                shared.counters.add(Counter::SentBytes, chunk.len() as u64);
+                shared.counters.increment(Counter::SentMessages);
                 let message = RelayMessage::Records { start_lsn, end, chunk };
                 let limit = if has_backlog { CHUNK_TIMEOUT } else { CHILD_TIMEOUT };
                 run_with_timeout(limit, link.send_message(&message)).await?;

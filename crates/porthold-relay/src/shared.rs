@@ -1,10 +1,10 @@
 //! The state that a compute's subscription and its children share.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, DivergenceLatch, Error, LogPosition, LogService, Lsn, Result};
 use porthold_routing::{DemandLimiter, EndpointSet, Rounds};
 use tokio::sync::{Notify, Semaphore};
@@ -50,14 +50,19 @@ pub(crate) struct Parent {
     pub is_history_confirmed: AtomicBool,
 }
 
-#[derive(Default, serde::Serialize)]
-pub(crate) struct Counters {
-    pub switches_total: AtomicU64,
-    pub received_bytes_total: AtomicU64,
-    pub sent_bytes_total: AtomicU64,
-    pub sent_messages_total: AtomicU64,
-    pub direct_status_reads_total: AtomicU64,
-    pub rejected_messages_total: AtomicU64,
+porthold_core::define_counters! {
+    /// Changes of the log's source below level 0, the first included.
+    Switches => "relay_switches_total",
+    /// Bytes of records received from a parent.
+    ReceivedBytes => "relay_received_bytes_total",
+    /// Bytes of records sent to children.
+    SentBytes => "relay_sent_bytes_total",
+    /// Messages of records sent to children.
+    SentMessages => "relay_sent_messages_total",
+    /// Status requests that went to the log.
+    DirectStatusReads => "relay_direct_status_reads_total",
+    /// Relayed messages that failed a check.
+    RejectedMessages => "relay_rejected_messages_total",
 }
 
 impl Shared {
@@ -86,17 +91,33 @@ impl Shared {
         }
     }
 
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        porthold_protocol::add_metrics(metrics, "relay", &self.counters);
+    pub fn collect_metrics(&self, registry: &mut Registry) {
+        self.counters.collect_metrics(registry);
         let parent_index = self.parent.lock().as_ref().map(|parent| parent.index);
         let parent_number = parent_index
             .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());
         let is_subscribed = self.buffer.get_end_lsn(Lsn(u64::MAX)).is_ok();
         let is_on_fallback = is_subscribed && self.tree.level > 0 && parent_index != Some(0);
         let child_count = self.max_child_count - self.child_slots.available_permits();
-        metrics.insert("relay_children".into(), child_count as f64);
-        metrics.insert("relay_level".into(), self.tree.level.into());
-        metrics.insert("relay_parent".into(), parent_number.map_or(-1.0, f64::from));
-        metrics.insert("relay_is_on_fallback".into(), is_on_fallback.into());
+        registry.add_gauge(
+            "relay_children",
+            "Computes that this one relays the log to.",
+            child_count,
+        );
+        registry.add_gauge(
+            "relay_level",
+            "The level in the relay tree.",
+            f64::from(self.tree.level),
+        );
+        registry.add_gauge(
+            "relay_parent",
+            "The N of the parent replica-N, or -1 for the log.",
+            parent_number.map_or(-1.0, f64::from),
+        );
+        registry.add_gauge(
+            "relay_is_on_fallback",
+            "1 while the log does not come from the assigned parent.",
+            is_on_fallback,
+        );
     }
 }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_stream::try_stream;
@@ -18,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::Link;
 use crate::link::{create_pacer, describe_unexpected};
+use crate::shared::Counter;
 use crate::shared::{Parent, Shared};
 use crate::status::MAX_ROUND_COUNT;
 
@@ -40,7 +40,7 @@ pub(crate) async fn open_relay(
     let chunks = read_chunks(shared.clone(), parent.clone(), link);
     let stream = join_chunks(shared.clone(), chunks, start_lsn).inspect_err(move |error| {
         let is_rejected = matches!(error, Error::Corrupt(_));
-        shared.counters.rejected_messages_total.fetch_add(is_rejected.into(), Ordering::Relaxed);
+        shared.counters.add(Counter::RejectedMessages, is_rejected.into());
     });
     Ok((parent, stream.boxed()))
 }
@@ -136,7 +136,7 @@ fn join_chunks(
                 )))?;
             }
             position.0 += gap_length + bytes.len() as u64;
-            shared.counters.received_bytes_total.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            shared.counters.add(Counter::ReceivedBytes, bytes.len() as u64);
             if position < lsn || !partial.is_empty() {
                 partial.extend_from_slice(&bytes);
                 if position < lsn {

@@ -13,6 +13,7 @@ use futures::FutureExt;
 use porthold_core::{Deadline, EpochId, LogPosition, LogStatus, Lsn, Result};
 use tokio::time::{Instant, timeout_at};
 
+use crate::shared::Counter;
 use crate::shared::Shared;
 
 /// How long the parent has to answer. Upper levels ask the log first, and so answer the lower ones.
@@ -79,7 +80,7 @@ impl Shared {
 
     /// Asks the log itself, which checks this compute's history and updates its lineage.
     pub async fn read_direct_status(&self, deadline: Deadline) -> Result<LogStatus> {
-        self.counters.direct_status_reads_total.fetch_add(1, Ordering::Relaxed);
+        self.counters.increment(Counter::DirectStatusReads);
         let status = self.divergence.check_result(self.log.read_status(deadline).await)?;
         self.known_lsn.fetch_max(status.end_lsn.0, Ordering::SeqCst);
         Ok(status)

@@ -14,6 +14,7 @@ use porthold_core::{Error, LogBatch, Lsn, Result, compute_checksum};
 use porthold_routing::{EndpointSet, Failover, ProgressStream, Sources, follow_sources};
 use tokio::time::{Instant, sleep};
 
+use crate::shared::Counter;
 use crate::shared::{Parent, Shared};
 use crate::source::open_relay;
 use crate::topology::ROOT_COUNT;
@@ -129,7 +130,7 @@ impl Sources for Upstream {
 
     fn select_source(&self, source: Option<&Option<Arc<Parent>>>) {
         let is_switch = source.is_some() && !self.shared.tree.parents.is_empty();
-        self.shared.counters.switches_total.fetch_add(is_switch.into(), Ordering::Relaxed);
+        self.shared.counters.add(Counter::Switches, is_switch.into());
         *self.shared.parent.lock() = source.cloned().flatten();
         self.shared.path_changed.notify_waiters();
     }

@@ -27,7 +27,7 @@ const MAX_AGE_RATIO: u32 = 4;
 const REFUSAL: Error = Error::Overloaded { retry_after_ms: 20 };
 
 /// The measurements of a dispatcher, named as its metrics.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
     /// Submitted requests.
     pub requests_total: u64,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use porthold_config::{ClusterConfig, NodeConfig};
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, Result};
 use porthold_protocol::{
     AdminCommand, ExplainRequest, HotListRequest, NodeStatus, ReadExplanation,
@@ -42,6 +43,9 @@ pub struct NodeContext {
 pub trait Node: Send + Sync + 'static {
     /// Returns the current status without blocking.
     fn get_status(&self) -> NodeStatus;
+
+    /// Returns the role's metrics without blocking.
+    fn gather_metrics(&self) -> Registry;
 
     /// Returns what the node is cut off from, without blocking. It has meaning only while the node
     /// is running.

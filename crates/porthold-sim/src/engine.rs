@@ -1,12 +1,12 @@
 //! What a node runs: a whole compute, or a cache that another engine's replay task drives.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use porthold_cache::{Cache, CacheWriter, Snapshot};
 use porthold_compute::{Compute, Position};
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, ImageRequest, LogBatch, LogService, Lsn, Record, Result};
 use porthold_routing::Driver;
 use tokio::runtime::Handle;
@@ -39,10 +39,10 @@ impl Engine {
         }
     }
 
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+    pub fn collect_metrics(&self, registry: &mut Registry) {
         match self {
-            Self::Compute(compute) => compute.collect_metrics(metrics),
-            Self::Cache(cache) => cache.collect_metrics(metrics),
+            Self::Compute(compute) => compute.collect_metrics(registry),
+            Self::Cache(cache) => cache.collect_metrics(registry),
         }
     }
 }

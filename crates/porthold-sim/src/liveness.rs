@@ -1,6 +1,5 @@
 //! The check that the cluster serves again once every fault has ended.
 
-use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -8,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use porthold_cache::Slice;
 use porthold_compute::{Operation, Position, Transaction};
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, Error, Result};
 use tokio::time::{Instant, sleep};
 
@@ -49,13 +49,14 @@ pub(crate) async fn check_liveness(world: Arc<World>) {
 
 fn check_leaks(world: &World) -> Result<()> {
     for endpoint in world.endpoints.lock().iter().flatten() {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         endpoint.engine.upgrade().expect("the node is running").collect_metrics(&mut metrics);
         let drivers = endpoint.page_drivers.iter().filter_map(Weak::upgrade);
         let request_count: usize = drivers
             .map(|driver| driver.update(|it, _| it.get_counters()))
             .map(|it| it.queued + it.in_flight)
             .sum();
+        let mut metrics = metrics.to_values();
         metrics.insert("page_client_in_flight".into(), request_count as f64);
         let is_leaked =
             |(name, value): &(String, f64)| IDLE_GAUGES.contains(&&**name) && *value != 0.0;

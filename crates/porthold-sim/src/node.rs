@@ -1,11 +1,11 @@
 //! One incarnation of a node: its process, its engine and its links.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use porthold_cache::{CacheBuilder, CacheServices};
 use porthold_compute::Compute;
+use porthold_core::metrics::Registry;
 use porthold_core::{Epoch, LogIndex, LogService, PatchRedo, WallClock};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -161,7 +161,7 @@ impl Node {
     /// Adds the engine's counters to `coverage`.
     pub fn collect_coverage(&self, coverage: &mut Coverage) {
         let _guard = self.process.handle().enter();
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.engine.collect_metrics(&mut metrics);
         self.relay_port.iter().for_each(|port| port.relay.collect_metrics(&mut metrics));
         self.peer_port.iter().for_each(|port| port.get_server().collect_metrics(&mut metrics));
@@ -174,7 +174,7 @@ impl Node {
                 || name.contains("source=\"previous_owner\",outcome=\"used\"")
                 || name.contains("source=\"observed\",outcome=\"used\"")
         };
-        for (name, value) in metrics.into_iter().filter(|(name, _)| is_counter(name)) {
+        for (name, value) in metrics.to_values().into_iter().filter(|(name, _)| is_counter(name)) {
             *coverage.entry(name).or_default() += value as u64;
         }
     }

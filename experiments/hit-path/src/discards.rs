@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use porthold_core::metrics::Registry;
 use porthold_core::{Change, Lsn, PageId, PageRange};
 
 use crate::porthold::CacheHandles;
@@ -50,9 +51,10 @@ fn report_commits(name: &str, handles: &CacheHandles, commits: &[&[PageRange]]) 
 /// Leaves the cache empty.
 pub fn report_discards(handles: &CacheHandles, discard_count: u64) {
     // The threads that commit memory would otherwise compete with the first measurement.
-    let mut metrics = BTreeMap::new();
+    let mut metrics = Registry::new();
     while metrics.get("cache_uncommitted_bytes") != Some(&0.0) {
         std::thread::sleep(Duration::from_millis(100));
+        metrics = Registry::new();
         handles.cache.collect_metrics(&mut metrics);
     }
     let create_range = |index| PageRange {

@@ -12,6 +12,7 @@ use clap::Parser;
 use futures::future::BoxFuture;
 use mimalloc::MiMalloc;
 use porthold_cache::{Cache, CacheConfig, CacheServices, ReadOptions, SharedMemoryConfig, Slice};
+use porthold_core::metrics::Registry;
 use porthold_core::{
     DatabaseId, Deadline, ImageRequest, ImageSource, Lsn, PAGE_SIZE, PageId, PageImage,
     PageRequest, PageService, PatchRedo, Priority, Result, Sink, Source,
@@ -216,9 +217,10 @@ async fn main() {
         std::fs::remove_file(lock_path).expect("the cache created the lock file");
         std::fs::remove_file(path).expect("the cache created the file");
     }
-    let mut metrics = BTreeMap::new();
+    let mut metrics = Registry::new();
     while metrics.get("cache_uncommitted_bytes") != Some(&0.0) {
         tokio::time::sleep(Duration::from_millis(10)).await;
+        metrics = Registry::new();
         cache.collect_metrics(&mut metrics);
     }
     let run_round = |round: u64| {

@@ -3,12 +3,12 @@
 //! A request is not cancelled with its read. A load that has lost every waiter takes the replies in
 //! flight, and is installed if they complete it, but sends nothing more.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
+use porthold_core::metrics::Registry;
 use porthold_core::{Lsn, PageId, Result, prefetch_line, prefetch_line_for_write, prefetch_value};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -276,13 +276,20 @@ impl LoadTable {
         waiter.is_some()
     }
 
-    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
-        let gauges = [
-            ("cache_loads_in_progress", self.slabs.iter().map(|slab| slab.len()).sum()),
-            ("cache_fetches_in_flight", self.limits.fetch_count),
-            ("cache_fetches_waiting", self.limits.wait_count),
-            ("cache_waiting_misses", self.limits.waiter_count),
-        ];
-        output.extend(gauges.map(|(name, value)| (name.into(), value as f64)));
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
+        let load_count: usize = self.slabs.iter().map(|slab| slab.len()).sum();
+        let limits = &self.limits;
+        registry.add_gauge("cache_loads_in_progress", "Pages that are being loaded.", load_count);
+        registry.add_gauge("cache_fetches_in_flight", "Unanswered fetches.", limits.fetch_count);
+        registry.add_gauge(
+            "cache_fetches_waiting",
+            "Fetches that wait for the page service to apply an LSN.",
+            limits.wait_count,
+        );
+        registry.add_gauge(
+            "cache_waiting_misses",
+            "Misses that wait for a load.",
+            limits.waiter_count,
+        );
     }
 }

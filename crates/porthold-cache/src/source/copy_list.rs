@@ -1,12 +1,12 @@
 //! The [`CopySource`]s of one cache, and the counts of their replies.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use porthold_core::metrics::{Registry, Series};
 use porthold_core::{Error, PageId, Result};
 
 use super::copy::CopySource;
@@ -134,12 +134,13 @@ impl CopySourceList {
         self.get(index).outcome_counts[outcome as usize].fetch_add(1, Relaxed);
     }
 
-    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
         for ListedSource { name, outcome_counts, .. } in &self.0 {
             for (outcome, count) in OUTCOME_NAMES.iter().zip(outcome_counts.iter()) {
-                let metric =
-                    format!("cache_copy_reads_total{{source=\"{name}\",outcome=\"{outcome}\"}}");
-                output.insert(metric, count.load(Relaxed) as f64);
+                let series = Series::new("cache_copy_reads_total")
+                    .with_label("source", name)
+                    .with_label("outcome", outcome);
+                registry.add_counter(series, "Requests to a copy source, by outcome.", count);
             }
         }
     }

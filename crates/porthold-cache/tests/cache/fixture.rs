@@ -1,12 +1,12 @@
 //! A cache wired to in-memory services, with replay driven by the test.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use porthold_cache::{Cache, CacheConfig, CacheServices, CacheWriter, ReadOptions};
+use porthold_core::metrics::Registry;
 use porthold_core::{
     Change, Deadline, EpochId, EpochStart, Lineage, Lsn, PAGE_SIZE, PageId, PageImage, PageRequest,
     PageService, PatchRedo, Result,
@@ -134,7 +134,7 @@ impl Fixture {
     }
 
     pub fn get_metric(&self, name: &str) -> u64 {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.cache.collect_metrics(&mut metrics);
         metrics[name] as u64
     }

@@ -1,8 +1,7 @@
 //! `peek_page` serves another cache, and leaves this one as it is.
 
-use std::collections::BTreeMap;
-
 use porthold_cache::CacheConfig;
+use porthold_core::metrics::Registry;
 use porthold_core::{Lsn, PageId};
 
 use crate::fixture::{Fixture, create_config, wait_until_idle};
@@ -16,9 +15,9 @@ async fn returns_the_resident_version_at_the_lower_lsn_and_counts_nothing() {
     fixture.write_value(7, 2);
     let last_lsn = fixture.write_value(8, 3);
     let collect_metrics = || {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         fixture.cache.collect_metrics(&mut metrics);
-        metrics
+        metrics.to_values()
     };
     let initial_metrics = collect_metrics();
     for (max_lsn, expected_lsn) in [(first_lsn, first_lsn), (Lsn(u64::MAX), last_lsn)] {

@@ -10,7 +10,7 @@ use porthold_protocol::log_codec::{decode_epochs, decode_gaps};
 use porthold_protocol::wire::{LogLineage, LogMethod};
 
 use super::call::create_request;
-use super::nodes::{Nodes, count_bytes};
+use super::nodes::{Counter, Nodes};
 use super::observation::LineagePart;
 
 impl Nodes {
@@ -70,7 +70,7 @@ impl Nodes {
     }
 
     fn decode_lineage(&self, message: &LogLineage) -> LineagePart {
-        count_bytes(&self.counters.lineage_bytes_total, &message.epochs);
+        self.counters.add(Counter::LineageBytes, message.epochs.len() as u64);
         let forgotten_lsn = Lsn(message.forgotten_lsn);
         LineagePart { epochs: decode_epochs(&message.epochs), forgotten_lsn }
     }

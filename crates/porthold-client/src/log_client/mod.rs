@@ -12,7 +12,6 @@ mod subscription;
 mod transfers;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -20,6 +19,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, Stream, StreamExt};
 use porthold_config::{ClusterConfig, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{
     ChangedPages, CommitId, CommitIdBatch, CommitIdSearch, CompactChangedPages, DatedIdSearch,
     Deadline, Epoch, EpochId, Error, IdAgeSet, Incarnation, Lineage, LogBatch, LogIndex,
@@ -124,11 +124,13 @@ impl LogClient {
     }
 
     /// Adds the payload bytes received of each kind, and the counters of per-page reads.
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        porthold_protocol::add_metrics(metrics, "log", &self.nodes.counters);
-        metrics.insert("log_page_read_bytes_total".into(), 0.0);
-        if let Some(Ok(page_reads)) = self.page_reads.get() {
-            page_reads.collect_metrics("log_page_read", metrics);
+    pub fn collect_metrics(&self, registry: &mut Registry) {
+        self.nodes.counters.collect_metrics(registry);
+        match self.page_reads.get() {
+            Some(Ok(page_reads)) => page_reads.collect_metrics("log_page_read", registry),
+            _ => {
+                registry.add_counter("log_page_read_bytes_total", "Payload bytes of replies.", 0.0)
+            }
         }
     }
 

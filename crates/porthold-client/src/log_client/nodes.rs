@@ -1,6 +1,6 @@
 //! Connections to the log nodes, and the choice among them.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
@@ -59,13 +59,17 @@ pub(super) struct Nodes {
     pub counters: Counters,
 }
 
-#[derive(Default, serde::Serialize)]
-pub(super) struct Counters {
-    pub subscription_bytes_total: AtomicU64,
-    pub subscription_connects_total: AtomicU64,
-    pub page_set_bytes_total: AtomicU64,
-    pub commit_id_bytes_total: AtomicU64,
-    pub lineage_bytes_total: AtomicU64,
+porthold_core::define_counters! {
+    /// Bytes of records received from log nodes.
+    SubscriptionBytes => "log_subscription_bytes_total",
+    /// Subscriptions opened to log nodes.
+    SubscriptionConnects => "log_subscription_connects_total",
+    /// Bytes of page sets received.
+    PageSetBytes => "log_page_set_bytes_total",
+    /// Bytes of commit ids received.
+    CommitIdBytes => "log_commit_id_bytes_total",
+    /// Bytes of epoch history received.
+    LineageBytes => "log_lineage_bytes_total",
 }
 
 impl Nodes {
@@ -182,8 +186,4 @@ pub(super) fn create_failover(
         .with_connect_time(move |route| {
             transport.estimate_connect_time(&addresses[route % addresses.len()])
         })
-}
-
-pub(super) fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {
-    counter.fetch_add(bytes.len() as u64, Ordering::Relaxed);
 }

@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::call::{create_request, describe_lost_stream};
-use super::nodes::{Nodes, count_bytes, create_failover};
+use super::nodes::{Counter, Nodes, create_failover};
 
 /// A node sends its records, and then a heartbeat, within 10 ms.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -154,7 +154,7 @@ impl Sources for LogNodes {
         let (mut call, (first, _)) =
             nodes.send_request::<LogInterval>(index, None, request).await?;
         nodes.observe_leader(first.leader_id);
-        nodes.counters.subscription_connects_total.fetch_add(1, Ordering::Relaxed);
+        nodes.counters.increment(Counter::SubscriptionConnects);
         let kept_until = Instant::now() + CONGESTED_LEADER_DELAY;
         let handle = call.requests.downgrade();
         let mut reporter = ProgressReporter::new(call.requests);
@@ -173,7 +173,7 @@ impl Sources for LogNodes {
                 if after_lsn > position.0 {
                     Err(Error::Corrupt(format!("after_lsn={after_lsn} is above lsn={position}")))?;
                 }
-                count_bytes(&nodes.counters.subscription_bytes_total, &bytes);
+                nodes.counters.add(Counter::SubscriptionBytes, bytes.len() as u64);
                 nodes.observe_leader(leader_id);
                 // A heartbeat does not show that its position is committed.
                 let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });

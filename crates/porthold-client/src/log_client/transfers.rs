@@ -13,7 +13,7 @@ use porthold_routing::ErrorClass;
 use prost::Message;
 
 use super::call::{Call, create_request};
-use super::nodes::{Nodes, count_bytes};
+use super::nodes::{Counter, Nodes};
 
 impl Nodes {
     /// Returns the next packet of `call`. With none, or after a failure, a node first accepts
@@ -47,7 +47,7 @@ impl Nodes {
         let idle_call = self.page_set_call.lock().take();
         let mut call = Some(self.call_log(idle_call, request.clone()).await?.0);
         let packet = self.read_transfer(&mut call, request).await?;
-        count_bytes(&self.counters.page_set_bytes_total, &packet.1);
+        self.counters.add(Counter::PageSetBytes, packet.1.len() as u64);
         *self.page_set_call.lock() = call;
         // A large set takes tens of milliseconds to verify.
         porthold_net::run_blocking(move || decode_page_set(packet)).await
@@ -71,7 +71,7 @@ impl Nodes {
                 if must_adjoin && interval.after_lsn != after_lsn.0 {
                     Err(Error::TooOld { lsn: after_lsn, horizon: Lsn(interval.after_lsn) })?;
                 }
-                count_bytes(&self.counters.commit_id_bytes_total, &payload);
+                self.counters.add(Counter::CommitIdBytes, payload.len() as u64);
                 after_lsn = Lsn(interval.through_lsn);
                 yield CommitIdBatch {
                     after_lsn: Lsn(interval.after_lsn),

@@ -1,6 +1,5 @@
 //! The caller's side of a group's reads.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -8,6 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseIdentity, Error, LogPosition, Result, Shard};
 use porthold_net::{Transport, Workers};
 use porthold_protocol::page_reads::Progress;
@@ -191,14 +191,33 @@ impl<R: WireRequest> ReadClient<R> {
     }
 
     /// Adds the client's measurements to any already present, with names that start with `prefix`.
-    pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
+    pub fn collect_metrics(&self, prefix: &str, registry: &mut Registry) {
+        let format_name = |name: &str| format!("{prefix}_{name}");
         for lane in &self.lanes {
             let counters = lane.driver.update(|dispatcher, _| dispatcher.get_counters());
-            porthold_protocol::add_metrics(metrics, prefix, &counters);
-            let byte_count = lane.received_bytes.load(Relaxed);
-            *metrics.entry(format!("{prefix}_bytes_total")).or_default() += byte_count as f64;
+            for (name, help, value) in [
+                ("requests_total", "Requests submitted.", counters.requests_total),
+                ("hedges_total", "Attempts sent beside an overdue one.", counters.hedges_total),
+                ("retries_total", "Attempts that replaced a failed one.", counters.retries_total),
+                ("timeouts_total", "Requests that timed out.", counters.timeouts_total),
+                ("overloaded_total", "Requests refused as overloaded.", counters.overloaded_total),
+                ("drains_total", "Windows that late replies have closed.", counters.drains_total),
+                ("bytes_total", "Payload bytes of replies.", lane.received_bytes.load(Relaxed)),
+            ] {
+                registry.add_counter(format_name(name), help, value);
+            }
+            registry.add_gauge(
+                format_name("queued"),
+                "Requests waiting for a slot.",
+                counters.queued,
+            );
+            registry.add_gauge(format_name("in_flight"), "Requests sent.", counters.in_flight);
         }
         let serving_count = self.lanes[0].progress.iter().filter_map(AtomicCell::load).count();
-        *metrics.entry(format!("{prefix}_serving_nodes")).or_default() += serving_count as f64;
+        registry.add_gauge(
+            format_name("serving_nodes"),
+            "Nodes that serve requests.",
+            serving_count,
+        );
     }
 }

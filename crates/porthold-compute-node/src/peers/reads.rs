@@ -1,6 +1,5 @@
 //! Assembles a node's peer reads, and gives each accepted connection to a worker.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::BoxFuture;
 use porthold_compute::Compute;
 use porthold_config::Role;
+use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseIdentity, LogService, PageService};
 use porthold_net::{Delay, FramedConnection, FramedService, FramedServiceId, Workers};
 use porthold_peers::{PeerClient, PeerServer, WorkerSet};
@@ -71,9 +71,9 @@ impl PeerService {
         }
     }
 
-    pub(crate) fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
-        self.server.collect_metrics(metrics);
-        self.delay.collect_metrics("peer_delay", metrics);
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
+        self.server.collect_metrics(registry);
+        self.delay.collect_metrics("peer", registry);
     }
 
     /// Moves `connection` off the admin port's thread, and serves it until this future is dropped.

@@ -8,15 +8,15 @@ mod loader;
 mod pacer;
 mod sources;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use porthold_compute::{CacheStatus, Compute, HotSet};
 use porthold_config::{ClusterConfig, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, PageId, Result};
 use porthold_net::{Transport, run_blocking};
 use porthold_protocol::HotListRequest;
@@ -44,10 +44,11 @@ const LISTING_LIFETIME: Duration = Duration::from_secs(2);
 /// Reuse is detected only as the cache fills, so this share of the capacity always counts as reused.
 const MIN_REUSED_DIVISOR: usize = 32;
 
-#[derive(Default)]
-struct Counters {
-    invalid_lists: AtomicU64,
-    saved_lists: AtomicU64,
+porthold_core::define_counters! {
+    /// Hot lists that were damaged.
+    InvalidLists => "prewarm_invalid_lists_total",
+    /// Hot lists saved.
+    SavedLists => "prewarm_saved_lists_total",
 }
 
 /// Saves, serves and loads the hot lists of one compute.
@@ -170,7 +171,7 @@ impl Prewarmer {
                 .map_err(|error| Error::Unavailable(format!("{}: {error}", path.display())))
         };
         match run_with_niceness(niceness, save).await.flatten() {
-            Ok(()) => _ = self.counters.saved_lists.fetch_add(1, Relaxed),
+            Ok(()) => self.counters.increment(Counter::SavedLists),
             Err(error) => tracing::warn!(%error, "cannot save the hot list"),
         }
     }
@@ -203,15 +204,24 @@ impl Prewarmer {
         run_blocking(move || Ok(encode_list(database, &hot_set.pages[..page_count]))).await
     }
 
-    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
-        let values = [
-            ("prewarm_loaded_lists_total", &self.loader.loaded_lists),
-            ("prewarm_invalid_lists_total", &self.counters.invalid_lists),
-            ("prewarm_saved_lists_total", &self.counters.saved_lists),
-            ("prewarm_backoffs_total", &self.loader.backoffs),
-            ("prewarm_pending_pages", &self.loader.pending_pages),
-        ];
-        output.extend(values.map(|(name, value)| (name.into(), value.load(Relaxed) as f64)));
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
+        self.counters.collect_metrics(registry);
+        let loader = &self.loader;
+        registry.add_counter(
+            "prewarm_loaded_lists_total",
+            "Hot lists loaded.",
+            &loader.loaded_lists,
+        );
+        registry.add_counter(
+            "prewarm_backoffs_total",
+            "Times that prewarm slowed down.",
+            &loader.backoffs,
+        );
+        registry.add_gauge(
+            "prewarm_pending_pages",
+            "Pages still to prewarm.",
+            &loader.pending_pages,
+        );
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_client::admin::fetch_hot_list;
@@ -12,6 +11,7 @@ use porthold_net::run_blocking;
 use porthold_protocol::HotListRequest;
 use rand::seq::IteratorRandom;
 
+use super::Counter;
 use super::Prewarmer;
 use super::list::decode_list;
 
@@ -111,7 +111,7 @@ impl Prewarmer {
             }
             Err(error) => {
                 tracing::warn!(source, %error, "ignoring a hot list");
-                self.counters.invalid_lists.fetch_add(1, Relaxed);
+                self.counters.increment(Counter::InvalidLists);
                 None
             }
         }

@@ -39,7 +39,7 @@ use crate::commit_backlog::CommitBacklog;
 use crate::confirmation::Confirmation;
 use crate::handshake::Handshake;
 use crate::limits::{MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS};
-use crate::metrics::{Counter, Counters};
+use crate::metrics::{Counter, LoopMetrics};
 use crate::port::PortState;
 use crate::queue_delay::{Arrival, COMMIT_DELAY_FACTOR};
 use crate::read::{ReadData, ReadRequest};
@@ -128,7 +128,7 @@ impl SessionState {
 /// The protocol state of one connection. Dropping it cancels the running commands.
 pub(crate) struct Session<'a> {
     port: &'a PortState,
-    counters: &'a Counters,
+    counters: &'a LoopMetrics,
     state: SessionState,
     /// The running commands. While `tagged` has any, `ordered` has at most a final error.
     ordered: FuturesOrdered<BoxFuture<'a, Completion>>,
@@ -149,7 +149,7 @@ pub(crate) struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub(crate) fn new(state: SessionState, port: &'a PortState, counters: &'a Counters) -> Self {
+    pub(crate) fn new(state: SessionState, port: &'a PortState, counters: &'a LoopMetrics) -> Self {
         Self {
             port,
             counters,

@@ -1,6 +1,5 @@
 //! A compute with a client port, and a client that shares no code with it.
 
-use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +7,7 @@ use std::time::Duration;
 use porthold_compute::{Compute, ComputeConfig, StartRole};
 use porthold_compute_node::{ClientPort, Limits};
 use porthold_core::Deadline;
+use porthold_core::metrics::Registry;
 use porthold_memory::{MemoryLog, MemoryPages};
 use porthold_net::{Credentials, Stream, Transport, Workers};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -101,7 +101,7 @@ impl Server {
     }
 
     pub fn get_metric(&self, name: &str) -> u64 {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.port.collect_metrics(&mut metrics);
         metrics[name] as u64
     }

@@ -1,8 +1,7 @@
 //! What pipelined commands may assume of each other, and which of their waits overlap.
 
-use std::collections::BTreeMap;
-
 use porthold_core::PageId;
+use porthold_core::metrics::Registry;
 
 use crate::fixture::{Server, Value, get_deadline, wait_until};
 
@@ -78,7 +77,7 @@ async fn keeps_commits_in_order_while_their_waits_overlap() {
     // Page 3 may never be cached: once the held fetch is late, a commit fetches only its bytes.
     replies.wait_for_held().await.release();
     wait_until(|| {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         server.compute.cache().collect_metrics(&mut metrics);
         metrics["cache_loads_in_progress"] == 1.0
     })

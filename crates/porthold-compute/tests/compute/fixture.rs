@@ -1,6 +1,5 @@
 //! A cluster of computes on in-memory services.
 
-use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use bytes::Bytes;
 use porthold_compute::{
     Compute, ComputeConfig, Operation, PendingCommit, Position, ReadOptions, StartRole, Transaction,
 };
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, Lsn, PageId, PageRange, Result, WallClock};
 use porthold_memory::{MemoryLog, MemoryPages};
 use tokio::task::JoinHandle;
@@ -171,7 +171,7 @@ impl Node {
     }
 
     pub fn get_metric(&self, name: &str) -> u64 {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.collect_metrics(&mut metrics);
         metrics[name] as u64
     }

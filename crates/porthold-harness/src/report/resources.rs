@@ -67,7 +67,7 @@ pub fn summarize_cpu(observations: &Observations, query_count: u64) -> Cpu {
 
 pub fn summarize_delay(metrics: &Metrics, prefix: &str) -> Option<FetchDelay> {
     let list_delays_ms = |quantile: &str| {
-        let name = format!("{prefix}_delay_{quantile}_seconds");
+        let name = format!("{prefix}_injected_delay_{quantile}_seconds");
         let values = metrics.nodes.values().filter_map(move |node| node.gauges.get(&name));
         values.map(|seconds| seconds * 1e3).filter(|&delay_ms| delay_ms > 0.0)
     };

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use porthold_config::LOG_NODE_COUNT;
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, Lsn, Result};
 use porthold_server::run_in_time_slices;
 
@@ -124,15 +125,36 @@ impl PageIndex {
         Lsn(lsn.min(self.max_lsn.load(Relaxed)))
     }
 
-    /// Returns the names and values of the metrics of the index's size.
-    pub fn list_size_metrics(&self) -> [(&'static str, u64); 3] {
+    pub fn collect_metrics(&self, registry: &mut Registry) {
         let runs = self.runs.read();
         let file_bytes: u64 = runs.stored.iter().map(|run| run.file.length).sum();
-        [
-            ("log_index_bytes", runs.count_memory_bytes() as u64 + file_bytes),
-            ("log_index_file_bytes", file_bytes),
-            ("log_index_files", runs.stored.len() as u64),
-        ]
+        let (index_bytes, file_count) =
+            (runs.count_memory_bytes() as u64 + file_bytes, runs.stored.len());
+        drop(runs);
+        let (cache_bytes, miss_count) = self.get_result_cache_usage();
+        registry.add_gauge(
+            "log_index_bytes",
+            "The per-page index, in memory and files.",
+            index_bytes,
+        );
+        registry.add_gauge("log_index_file_bytes", "The per-page index in files.", file_bytes);
+        registry.add_gauge("log_index_files", "Files of the per-page index.", file_count);
+        registry.add_gauge("log_indexed_lsn", "The end of the per-page index.", self.get_end_lsn());
+        registry.add_gauge(
+            "log_result_cache_bytes",
+            "Cached results of per-page reads.",
+            cache_bytes,
+        );
+        registry.add_counter(
+            "log_result_cache_misses_total",
+            "Per-page reads that found no cached result.",
+            miss_count,
+        );
+        registry.add_counter(
+            "log_merged_pages_total",
+            "Page entries merged in the per-page index.",
+            self.get_merged_page_count(),
+        );
     }
 
     /// Indexes the log through the committed `lsn`, unless that is much work. It may block.

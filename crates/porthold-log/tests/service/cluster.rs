@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use porthold_client::LogClient;
 use porthold_config::{ClusterConfig, ClusterSpec, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseId, Deadline, Result};
 use porthold_log::{LogOptions, start_node_with_options};
 use porthold_net::{DescriptorBudget, Transport};
@@ -413,8 +414,12 @@ impl TestCluster {
         self.get_node(index).get_status()
     }
 
+    pub fn gather_metrics(&self, index: usize) -> Registry {
+        self.get_node(index).gather_metrics()
+    }
+
     pub fn get_metric(&self, index: usize, name: &str) -> u64 {
-        self.get_status(index).metrics.get(name).map_or(0, |value| *value as u64)
+        self.gather_metrics(index).get(name).map_or(0, |value| *value as u64)
     }
 
     fn list_started(&self) -> impl Iterator<Item = usize> {

@@ -39,7 +39,7 @@ async fn start_with_small_index() -> TestCluster {
 }
 
 fn count_memory_bytes(cluster: &TestCluster, node: usize) -> u64 {
-    let metrics = cluster.get_status(node).metrics;
+    let metrics = cluster.gather_metrics(node);
     (metrics["log_index_bytes"] - metrics["log_index_file_bytes"]) as u64
 }
 

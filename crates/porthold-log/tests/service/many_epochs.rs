@@ -1,9 +1,9 @@
 //! The cost of the lineage when writers come and go.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use porthold_client::LogClient;
+use porthold_core::metrics::Registry;
 use porthold_core::{EpochId, FileFormat, LogService, Lsn, WriterIdentity};
 use porthold_protocol::wire::LogManifest;
 use prost::Message;
@@ -14,7 +14,7 @@ use crate::history::History;
 const EPOCH_BYTES: usize = 16;
 
 fn count_received_epochs(log: &LogClient) -> usize {
-    let mut metrics = BTreeMap::new();
+    let mut metrics = Registry::new();
     log.collect_metrics(&mut metrics);
     metrics["log_lineage_bytes_total"] as usize / EPOCH_BYTES
 }

@@ -1,9 +1,8 @@
 //! The subscriptions of page nodes, which carry one shard's changes.
 
-use std::collections::BTreeMap;
-
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use porthold_core::metrics::Registry;
 use porthold_core::{
     Error, LogBatch, LogService, Lsn, PageId, PageRange, Record, Result, Retention, Shard,
     ShardBatch, ShardEntry, locate_shard,
@@ -84,7 +83,7 @@ async fn each_shard_receives_only_its_changes_from_one_parse_of_the_log() {
         let (log, start_lsn) = (cluster.connect_to_node(node), history.commits[commit].lsn);
         let mut stream = log.subscribe_shard(start_lsn, Shard { index, count: SHARD_COUNT });
         check_shard_stream(&history, &mut stream, index, start_lsn).await;
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         log.collect_metrics(&mut metrics);
         let received_bytes = metrics["log_subscription_bytes_total"] as u64;
         assert!(received_bytes < log_bytes / 14, "received {received_bytes} of {log_bytes} bytes");

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use porthold_core::metrics::Registry;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -187,18 +188,33 @@ impl ConnectionTable {
     }
 
     /// Adds the table's measurements, with names that start with `prefix`.
-    pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
+    pub fn collect_metrics(&self, prefix: &str, registry: &mut Registry) {
         let state = self.0.state.lock();
-        let values = [
-            ("max_client_connections", self.0.limits.max_clients as u64),
-            ("client_connections", state.client_count as u64),
-            ("pending_connections", state.pending.len() as u64),
-            ("accepted_connections_total", state.accepted_total),
-            ("refused_connections_total", state.refused_total),
-            ("evicted_connections_total", state.evicted_total),
+        let gauges = [
+            (
+                "max_client_connections",
+                "The limit of client connections.",
+                self.0.limits.max_clients,
+            ),
+            ("client_connections", "Authenticated clients.", state.client_count),
+            (
+                "pending_connections",
+                "Connections that have not authenticated.",
+                state.pending.len(),
+            ),
+        ];
+        let counters = [
+            ("accepted", "Connections accepted.", state.accepted_total),
+            ("refused", "Connections refused because the port was full.", state.refused_total),
+            ("evicted", "Connections closed before they authenticated.", state.evicted_total),
         ];
         drop(state);
-        metrics.extend(values.map(|(name, value)| (format!("{prefix}_{name}"), value as f64)));
+        for (name, help, value) in gauges {
+            registry.add_gauge(format!("{prefix}_{name}"), help, value);
+        }
+        for (name, help, value) in counters {
+            registry.add_counter(format!("{prefix}_{name}_connections_total"), help, value);
+        }
     }
 
     /// Evicts the oldest pending connections of a full port.

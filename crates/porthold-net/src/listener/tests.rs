@@ -1,10 +1,10 @@
 //! The listener's rules, on a socket that always has a connection waiting and a virtual clock.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Waker};
 
+use porthold_core::metrics::Registry;
 use tokio::time::timeout;
 
 use super::*;
@@ -98,7 +98,7 @@ async fn keeps_room_for_nodes_and_for_pending_connections() {
     assert_eq!(count_established(&permits, PeerKind::Client), 56);
 
     drop(permits);
-    let mut metrics = BTreeMap::new();
+    let mut metrics = Registry::new();
     listener.table.collect_metrics("port", &mut metrics);
     assert_eq!(metrics["port_client_connections"] + metrics["port_pending_connections"], 0.0);
     assert_eq!(metrics["port_refused_connections_total"], 28.0 + 4.0 + 3.0);

@@ -5,7 +5,6 @@
 
 mod log;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::mem::replace;
 use std::net::TcpListener;
@@ -20,6 +19,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use porthold_client::PageClient;
 use porthold_config::{ClusterConfig, ClusterSpec, DelayRange, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseId, Lsn, PageRequest, PageService, Priority};
 use porthold_net::Transport;
 use porthold_pageserver::start_node_with_log;
@@ -229,9 +229,13 @@ fn main() {
             count < phase_count
         });
     }
-    let mut client_metrics = BTreeMap::new();
+    let mut client_metrics = Registry::new();
     load.client.collect_metrics(&mut client_metrics);
-    println!("client: {client_metrics:?}\npage-0: {:?}", processes[0].node.get_status().metrics);
+    let client_metrics = client_metrics.to_values();
+    println!(
+        "client: {client_metrics:?}\npage-0: {:?}",
+        processes[0].node.gather_metrics().to_values()
+    );
 
     drop(processes.remove(0));
     let start = Instant::now();

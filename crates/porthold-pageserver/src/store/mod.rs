@@ -23,7 +23,7 @@ mod run_writer;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -32,6 +32,7 @@ use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use porthold_config::ClusterConfig;
+use porthold_core::metrics::Registry;
 use porthold_core::{
     DatabaseId, EpochId, Error, Lineage, LogPosition, Lsn, PAGE_SIZE, PageId, Result, ShardBatch,
     ShardEntry,
@@ -386,20 +387,30 @@ impl Store {
         self.directory.restore_runs(corrupt_paths)
     }
 
-    pub fn collect_metrics(&self, metrics: &mut BTreeMap<String, f64>) {
+    pub fn collect_metrics(&self, registry: &mut Registry) {
         let layers = self.layers.read().clone();
-        for (name, value) in [
-            ("horizon_lsn", self.horizon.load(Relaxed)),
-            ("runs", layers.runs.len() as u64),
-            ("disk_bytes", layers.count_run_bytes()),
-            // A lower bound, since other runs may have pages that this one lacks.
-            ("data_bytes", layers.runs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0)),
-            ("index_bytes", layers.runs.iter().map(|run| run.index.count_memory_bytes()).sum()),
-            ("memtable_bytes", layers.count_memtable_bytes() as u64),
-            ("disk_written_bytes_total", self.directory.written_bytes.load(Relaxed)),
-        ] {
-            metrics.insert(name.into(), value as f64);
-        }
+        // A lower bound, since other runs may have pages that this one lacks.
+        let data_bytes = layers.runs.iter().map(|run| run.index.folded_bytes).max().unwrap_or(0);
+        let index_bytes: u64 = layers.runs.iter().map(|run| run.index.count_memory_bytes()).sum();
+        registry.add_gauge("horizon_lsn", "The oldest LSN that the store serves.", &self.horizon);
+        registry.add_gauge("runs", "Run files.", layers.runs.len());
+        registry.add_gauge("disk_bytes", "The size of the run files.", layers.count_run_bytes());
+        registry.add_gauge(
+            "data_bytes",
+            "A lower bound on the size of the shard's pages.",
+            data_bytes,
+        );
+        registry.add_gauge("index_bytes", "The memory of the runs' indexes.", index_bytes);
+        registry.add_gauge(
+            "memtable_bytes",
+            "Changes that are not flushed.",
+            layers.count_memtable_bytes(),
+        );
+        registry.add_counter(
+            "disk_written_bytes_total",
+            "Bytes written by flushes and merges.",
+            &self.directory.written_bytes,
+        );
     }
 
     fn is_owned(&self, page: PageId) -> bool {

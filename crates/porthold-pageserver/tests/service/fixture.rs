@@ -1,6 +1,5 @@
 //! Real page nodes and a real client on loopback, following an in-memory log.
 
-use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,6 +7,7 @@ use std::time::Duration;
 
 use porthold_client::PageClient;
 use porthold_config::{ClusterConfig, ClusterSpec, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{
     DatabaseId, Deadline, LogService, Lsn, PageId, PageImage, PageRequest, PageService, Priority,
     Result,
@@ -156,11 +156,11 @@ impl Service {
     }
 
     pub fn get_metric(&self, index: usize, name: &str) -> u64 {
-        self.get_node(index).get_status().metrics[name] as u64
+        self.get_node(index).gather_metrics()[name] as u64
     }
 
     pub fn get_client_metric(&self, name: &str) -> u64 {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.client.collect_metrics(&mut metrics);
         metrics[&format!("page_client_{name}")] as u64
     }

@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use porthold_compute::{Compute, ComputeConfig, Position, ReadOptions};
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
 use porthold_memory::{LogOptions, MemoryLog, MemoryPages};
 use porthold_peers::{PeerClient, PeerConnection, PeerNetwork, PeerServer, WorkerSet};
@@ -257,7 +258,7 @@ impl Replica {
     }
 
     pub fn get_metric(&self, name: &str) -> u64 {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.compute.collect_metrics(&mut metrics);
         self.port.server.collect_metrics(&mut metrics);
         metrics[name] as u64

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, StreamExt};
 use parking_lot::Mutex;
+use porthold_core::metrics::Registry;
 use porthold_core::{Error, LogFeed, Lsn, Result};
 use porthold_memory::MemoryLog;
 use porthold_protocol::relay::RelayMessage;
@@ -114,7 +115,7 @@ pub struct Progress {
 
 impl Member {
     pub fn get_metric(&self, name: &str) -> f64 {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.relay.collect_metrics(&mut metrics);
         metrics[name]
     }

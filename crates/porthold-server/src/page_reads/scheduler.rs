@@ -5,7 +5,6 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -17,6 +16,7 @@ use tokio::time::Instant;
 
 use super::capacity::Capacity;
 use super::fair_queue::FairQueue;
+use super::server::Counter;
 use super::server::Shared;
 use super::{DeferredRead, ReadAttempt};
 
@@ -141,7 +141,7 @@ async fn run_deferred_read(
     mut read: DeferredRead,
 ) -> Result<ReadReply> {
     while Instant::now() < request.deadline {
-        shared.counters.blocking_total.fetch_add(1, Relaxed);
+        shared.counters.increment(Counter::Blocking);
         match read.await? {
             ReadAttempt::Finished(reply) => return Ok(reply),
             ReadAttempt::Deferred(next_read) => read = next_read,

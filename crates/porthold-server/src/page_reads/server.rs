@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use porthold_config::DelayRange;
+use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseIdentity, Error, Lsn, Shard};
 use porthold_net::{Delay, FramedService, FramedServiceId, Workers};
 use porthold_protocol::page_reads::{Progress, ReadRequest};
@@ -34,29 +34,32 @@ pub(super) struct Shared {
     pub storage: Mutex<StorageQueue>,
     limited_queue: Option<Arc<ProcessorQueue>>,
     pub waiter_permits: Arc<Semaphore>,
+    pub session_count: AtomicU64,
     pub counters: Counters,
 }
 
-#[derive(Default, serde::Serialize)]
-pub(super) struct Counters {
-    #[serde(skip)]
-    pub sessions: AtomicU64,
-    pub served_total: AtomicU64,
-    pub frames_total: AtomicU64,
-    pub blocking_total: AtomicU64,
-    overloaded_total: AtomicU64,
-    expired_total: AtomicU64,
-    failed_total: AtomicU64,
+porthold_core::define_counters! {
+    /// Requests answered with data.
+    Served => "_served_total",
+    /// Frames of replies sent.
+    Frames => "_frames_total",
+    /// Requests that waited for the disk.
+    Blocking => "_blocking_total",
+    /// Requests refused as overloaded.
+    Overloaded => "_overloaded_total",
+    /// Requests that timed out.
+    Expired => "_expired_total",
+    /// Requests that failed otherwise.
+    Failed => "_failed_total",
 }
 
-impl Counters {
+impl Shared {
     pub fn count_error(&self, error: &Error) {
-        let counter = match error {
-            Error::Overloaded { .. } => &self.overloaded_total,
-            Error::Timeout { .. } => &self.expired_total,
-            _ => &self.failed_total,
-        };
-        counter.fetch_add(1, Relaxed);
+        self.counters.increment(match error {
+            Error::Overloaded { .. } => Counter::Overloaded,
+            Error::Timeout { .. } => Counter::Expired,
+            _ => Counter::Failed,
+        });
     }
 }
 
@@ -80,6 +83,7 @@ impl ReadServer {
             limited_queue: reads_per_second
                 .map(|rate| Arc::new((Default::default(), Some(Capacity::new(rate))).into())),
             waiter_permits: Arc::new(Semaphore::new(MAX_WAITERS)),
+            session_count: AtomicU64::new(0),
             counters: Counters::default(),
         }))
     }
@@ -118,12 +122,16 @@ impl ReadServer {
     }
 
     /// Adds the server's measurements, with names that start with `prefix`.
-    pub fn collect_metrics(&self, prefix: &str, metrics: &mut BTreeMap<String, f64>) {
+    pub fn collect_metrics(&self, prefix: &str, registry: &mut Registry) {
         let Shared { counters, waiter_permits, delay, .. } = &*self.0;
-        porthold_protocol::add_metrics(metrics, prefix, counters);
+        counters.collect_with_prefix(prefix, registry);
         let waiter_count = MAX_WAITERS - waiter_permits.available_permits();
-        metrics.insert(format!("{prefix}_lsn_waiters"), waiter_count as f64);
-        delay.collect_metrics(&format!("{prefix}_delay"), metrics);
+        registry.add_gauge(
+            format!("{prefix}_lsn_waiters"),
+            "Requests that wait for an LSN.",
+            waiter_count,
+        );
+        delay.collect_metrics(prefix, registry);
     }
 }
 

@@ -25,6 +25,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tokio_stream::wrappers::WatchStream;
 
 use super::scheduler::{Job, Worker};
+use super::server::Counter;
 use super::server::Shared;
 
 const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
@@ -91,7 +92,7 @@ impl Session {
             worker,
             shard,
             connection,
-            client: shared.counters.sessions.fetch_add(1, Relaxed),
+            client: shared.session_count.fetch_add(1, Relaxed),
             reply_sender,
             finished,
             waiters: BTreeMap::new(),
@@ -266,13 +267,13 @@ impl Session {
             self.unanswered_count -= 1;
             match &reply.outcome {
                 Ok(_) => served_count += 1,
-                Err(error) => self.shared.counters.count_error(error),
+                Err(error) => self.shared.count_error(error),
             }
             reply.encode(output);
         }
         end_frame(output, offset);
-        self.shared.counters.served_total.fetch_add(served_count, Relaxed);
-        self.shared.counters.frames_total.fetch_add(1, Relaxed);
+        self.shared.counters.add(Counter::Served, served_count);
+        self.shared.counters.increment(Counter::Frames);
         (self.sent_at, self.sent_progress) = (now, progress);
         (self.unsent_ticks, self.is_heartbeat_due) = (0, false);
     }

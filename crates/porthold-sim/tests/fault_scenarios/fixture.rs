@@ -1,6 +1,5 @@
 //! A cache on in-memory services, whose replay the test drives.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +7,7 @@ use parking_lot::Mutex;
 use porthold_cache::{
     Cache, CacheConfig, CacheServices, CacheWriter, LastWrittenKind, ReadOptions,
 };
+use porthold_core::metrics::Registry;
 use porthold_core::{Change, Deadline, LogService, Lsn, PAGE_SIZE, PageId, PatchRedo, Result};
 use porthold_memory::{MemoryLog, MemoryPages};
 use tokio::task::JoinHandle;
@@ -138,7 +138,7 @@ impl Fixture {
     }
 
     pub fn get_metric(&self, name: &str) -> f64 {
-        let mut metrics = BTreeMap::new();
+        let mut metrics = Registry::new();
         self.cache.collect_metrics(&mut metrics);
         metrics[name]
     }

@@ -1,10 +1,10 @@
 //! Dashboard queries on an empty cache, again on a warm one, and on a local file.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use porthold_core::metrics::Registry;
 use porthold_sqlite::Database;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -157,7 +157,7 @@ fn time_query(
 }
 
 fn count_fetches(database: &Database) -> u64 {
-    let mut metrics = BTreeMap::new();
+    let mut metrics = Registry::new();
     database.compute().cache().collect_metrics(&mut metrics);
     metrics["cache_fetches_total"] as u64
 }

@@ -219,6 +219,7 @@ mod tests {
             error: None,
             warning: None,
             build: None,
+            histograms: Default::default(),
             metrics: (ratios.into_iter().chain(estimates))
                 .map(|(name, ratio)| (name, ratio * read_count))
                 .collect(),

@@ -19,17 +19,20 @@ use hyper_util::service::TowerToHyperService;
 use porthold_client::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
 use porthold_cluster::Error;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_core::metrics::{Registry, Series};
 use porthold_net::{
-    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, HttpConnection, Listener,
-    PeerKind, PortFull, Transport, VersionMismatch,
+    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, HttpConnection, IsolationCause,
+    Listener, PeerKind, PortFull, Transport, VersionMismatch,
 };
 use porthold_protocol::version::BuildVersions;
-use porthold_protocol::{AdminCommand, ExplainRequest, HotListRequest, NodeState, ReadExplanation};
+use porthold_protocol::{
+    AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
+};
 use porthold_server::Node;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use super::metrics::{collect_process_metrics, format_prometheus};
+use super::metrics::collect_process_metrics;
 
 /// The time for the TLS handshake and a health check, or the header of an authenticated request.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -196,23 +199,58 @@ impl AdminServer {
         Ok(())
     }
 
-    fn collect_status(&self) -> ProcessStatus {
-        let mut node = self.role.get_status();
-        // JSON has no NaN or infinity.
-        node.metrics.retain(|_, value| value.is_finite());
-        collect_process_metrics(&mut node.metrics);
-        node.metrics.insert("is_ready".into(), self.is_ready().into());
-        VersionMismatch::collect_metrics(&mut node.metrics);
-        self.connections.collect_metrics("admin", &mut node.metrics);
+    fn gather_metrics(&self, node: &NodeStatus) -> Registry {
+        let mut registry = self.role.gather_metrics();
+        collect_process_metrics(&mut registry);
+        VersionMismatch::collect_metrics(&mut registry);
+        self.connections.collect_metrics("admin", &mut registry);
         if !node.role.is_compute() {
-            self.transport.collect_port_metrics(&mut node.metrics);
+            self.transport.collect_port_metrics(&mut registry);
         }
+        let info = Series::new("node_info")
+            .with_label("node", &self.name)
+            .with_label("role", node.role)
+            .with_label("version", BuildVersions::get_current().version);
+        registry.add_gauge(info, "The node's name, role and release.", true);
+        registry.add_gauge(
+            "lsn",
+            "The LSN that is visible, durable or applied, by role.",
+            node.lsn,
+        );
+        registry.add_gauge("is_ready", "1 while /ready passes.", self.is_ready());
+        registry.add_gauge(
+            "is_isolated",
+            "1 while the node is cut off from the log or a shard, or its replay is behind.",
+            self.find_isolation(node).is_some(),
+        );
+        registry.add_gauge(
+            "is_failed",
+            "1 if the node needs an operator.",
+            node.state == NodeState::Failed,
+        );
+        registry.set_gauge(
+            "is_primary",
+            "1 on the compute that commits.",
+            node.role == Role::Primary,
+        );
+        registry
+    }
+
+    fn find_isolation(&self, node: &NodeStatus) -> Option<IsolationCause> {
+        self.role.find_isolation().filter(|_| node.state == NodeState::Running)
+    }
+
+    fn collect_status(&self) -> ProcessStatus {
+        let node = self.role.get_status();
+        let registry = self.gather_metrics(&node);
         ProcessStatus {
+            metrics: registry.to_values(),
+            histograms: registry.to_histograms(),
             pid: std::process::id(),
             build: BuildVersions::get_current(),
             warning: VersionMismatch::describe_last_refusal(),
             is_isolated: self.transport.is_isolated(),
-            isolation: self.role.find_isolation().filter(|_| node.state == NodeState::Running),
+            isolation: self.find_isolation(&node),
             failure: self.role.describe_failure(),
             node,
         }
@@ -278,7 +316,7 @@ async fn get_cluster(State(server): Server) -> Json<ClusterConfig> {
 }
 
 async fn get_metrics(State(server): Server) -> impl IntoResponse {
-    let text = format_prometheus(&server.name, server.collect_status());
+    let text = server.gather_metrics(&server.role.get_status()).encode_text();
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text)
 }
 

@@ -2,13 +2,14 @@
 //!
 //! A thread samples them, so that a slow disk never delays the admin port.
 
-use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{fs, io};
+
+use porthold_core::metrics::Registry;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 /// The unit of `st_blocks`.
@@ -34,9 +35,9 @@ pub fn start_file_usage_sampler(data_directory: PathBuf) -> io::Result<()> {
     std::thread::Builder::new().name("file-usage".into()).spawn(sample_usage).map(drop)
 }
 
-pub fn collect_file_metrics(metrics: &mut BTreeMap<String, f64>) {
-    metrics.insert("data_directory_bytes".into(), DIRECTORY_BYTES.load(Relaxed) as f64);
-    metrics.insert("open_files".into(), OPEN_FILE_COUNT.load(Relaxed) as f64);
+pub fn collect_file_metrics(registry: &mut Registry) {
+    registry.add_gauge("data_directory_bytes", "The size of the data directory.", &DIRECTORY_BYTES);
+    registry.add_gauge("open_files", "Open file descriptors.", &OPEN_FILE_COUNT);
 }
 
 /// Returns the allocated size of the files in `path`. No role creates a subdirectory.

@@ -1,12 +1,12 @@
 //! Copy sources and observers of an embedded compute and of a compute node, against a real cluster.
 
-use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use porthold_cache::Cache;
 use porthold_config::{NodeConfig, Role};
+use porthold_core::metrics::Registry;
 use porthold_core::{PageRequest, Sink, Source};
 use porthold_embed::{
     CacheEvent, CacheObserver, ClusterHandle, ComputeConfig, CopySource, Deadline, ImageOrigin,
@@ -36,7 +36,7 @@ impl PeerTier {
         config.cache_observers.push(self.clone());
     }
 
-    fn assert_served_one_miss(&self, metrics: &BTreeMap<String, f64>) {
+    fn assert_served_one_miss(&self, metrics: &Registry) {
         assert_eq!(*self.origins.lock().unwrap(), [ImageOrigin::CopySource("other_cache")]);
         assert_eq!(metrics[r#"cache_copy_reads_total{source="other_cache",outcome="used"}"#], 1.0);
         assert_eq!(metrics["cache_fetches_total"], 0.0);
@@ -95,7 +95,7 @@ async fn embedded_compute_and_compute_node_take_a_page_from_another_cache() {
     let replica = cluster.open(OpenMode::Replica).await.unwrap();
     let snapshot = replica.snapshot(Position::Min(lsn), deadline).await.unwrap();
     assert_eq!(snapshot.read_page(PAGE, options).await.unwrap()[..8], 25_i64.to_le_bytes());
-    let mut metrics = BTreeMap::new();
+    let mut metrics = Registry::new();
     replica.collect_metrics(&mut metrics);
     tier.assert_served_one_miss(&metrics);
 
@@ -126,5 +126,5 @@ async fn embedded_compute_and_compute_node_take_a_page_from_another_cache() {
     let read_page = || call(&address, &Credentials::default(), "PAGE.READ FORMAT I64 7 0 8");
     let reply = tokio::task::block_in_place(|| retry_until_ok(read_page));
     assert_eq!(parse_slice(&reply), 25);
-    tier.assert_served_one_miss(&node.get_status().metrics);
+    tier.assert_served_one_miss(&node.gather_metrics());
 }

@@ -48,7 +48,9 @@ fn reads_a_committed_page_from_its_owner_and_without_it_once_that_is_paused() {
 
     assert_eq!(get_metric(&workspace, "replica-1", "cache_fetches_total"), Some(64.0));
     assert_eq!(get_metric(&workspace, "replica-0", "peer_served_hits_total"), Some(1.0));
-    assert!(get_metric(&workspace, "replica-0", "peer_delay_p50_seconds") >= Some(0.000_95));
+    assert!(
+        get_metric(&workspace, "replica-0", "peer_injected_delay_p50_seconds") >= Some(0.000_95)
+    );
 
     workspace.run("fault pause replica-0");
     assert_eq!(workspace.read_number("replica-1", pages[1]), 25);

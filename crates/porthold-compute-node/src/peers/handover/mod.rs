@@ -18,13 +18,12 @@ mod receiver;
 mod schedule;
 mod sender;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_cache::Cache;
 use porthold_config::ClusterConfig;
+use porthold_core::metrics::Registry;
 use tokio::sync::watch;
 
 use super::membership::{MemberState, Membership};
@@ -68,14 +67,24 @@ impl Handover {
         tokio::join!(self.send_lists(), self.load_lists(), self.demote_former_pages());
     }
 
-    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
         let is_warming = self.membership.get_local_state() == MemberState::Warming;
-        let values = [
-            ("handover_is_warming", is_warming.into()),
-            ("handover_pending_pages", self.loader.pending_pages.load(Relaxed)),
-            ("handover_backoffs_total", self.loader.backoffs.load(Relaxed)),
-            ("handover_sent_list_bytes_total", self.sent_list_bytes.load(Relaxed)),
-        ];
-        output.extend(values.map(|(name, value)| (name.into(), value as f64)));
+        let loader = &self.loader;
+        registry.add_gauge("handover_is_warming", "1 while taking over pages.", is_warming);
+        registry.add_gauge(
+            "handover_pending_pages",
+            "Pages still to take over.",
+            &loader.pending_pages,
+        );
+        registry.add_counter(
+            "handover_backoffs_total",
+            "Times that a handover slowed down.",
+            &loader.backoffs,
+        );
+        registry.add_counter(
+            "handover_sent_list_bytes_total",
+            "Bytes of hot lists sent to new owners.",
+            &self.sent_list_bytes,
+        );
     }
 }

@@ -10,7 +10,7 @@ mod list_chunks;
 mod messages;
 mod view;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,6 +19,7 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use porthold_config::NodeConfig;
 use porthold_core::DatabaseIdentity;
+use porthold_core::metrics::Registry;
 use porthold_net::Transport;
 use porthold_server::NodeContext;
 use tokio::sync::watch;
@@ -168,9 +169,9 @@ impl Membership {
         }
     }
 
-    pub(crate) fn collect_metrics(&self, output: &mut BTreeMap<String, f64>) {
+    pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
         let view = self.get_view();
         let owners = view.list_members().iter().filter(|member| member.state.is_current());
-        output.insert("fleet_owners".into(), owners.count() as f64);
+        registry.add_gauge("fleet_owners", "Replicas that own pages.", owners.count());
     }
 }
