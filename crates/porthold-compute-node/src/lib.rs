@@ -14,7 +14,7 @@
 //! | `read`, `commit`, `control`, `handshake` | The commands |
 //!
 //! `node` assembles the compute node, `health` decides what load balancers are told, `prewarm`
-//! keeps its cache warm, and `relay_network` connects it to its parent and children.
+//! keeps its cache warm, `write_lock` serves attached writers, and `relay_network` connects it to its parent and children.
 
 mod acceptor;
 mod arguments;
@@ -43,6 +43,7 @@ mod relay_network;
 mod ring;
 mod session;
 mod socket;
+mod write_lock;
 
 pub use fuzz::fuzz_request_parser;
 pub use limits::Limits;

@@ -26,6 +26,7 @@ use crate::peers::membership::Membership;
 use crate::peers::reads::{PeerService, create_peer_client};
 use crate::port::NodeOptions;
 use crate::prewarm::Prewarmer;
+use crate::write_lock::LockService;
 use crate::{ClientPort, Limits, connect_relays};
 
 /// A promotion loads the remembered commit ids, which takes seconds on a busy machine.
@@ -46,6 +47,7 @@ struct ComputeNode {
     pages: Arc<PageClient>,
     compute: Compute,
     port: ClientPort,
+    lock_service: Arc<LockService>,
     health: Arc<HealthMonitor>,
     membership: Arc<Membership>,
     /// Absent if `peer_reads` is off, or the open-file limit leaves them no descriptor.
@@ -119,12 +121,13 @@ pub async fn start_node_with(
         .prewarm
         .then(|| Prewarmer::new(&context, compute.clone(), membership.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
+    let lock_service = Arc::new(LockService::new(&context, compute.clone(), membership.clone()));
     let options = NodeOptions {
         identity: cluster.get_identity(),
         health: health.clone(),
         membership: Some(membership.clone()),
         unix_listener,
-        readers: reader_socket.map(|socket| (socket, log.clone() as _)),
+        readers: reader_socket.map(|socket| (socket, log.clone() as _, lock_service.clone())),
     };
     let port = ClientPort::start_for_node(
         context.listener,
@@ -156,6 +159,7 @@ pub async fn start_node_with(
         pages,
         compute,
         port,
+        lock_service,
         health,
         membership,
         peers,
@@ -223,6 +227,7 @@ impl Node for ComputeNode {
 
     fn list_peer_services(&self) -> Vec<FramedService> {
         let mut services = vec![self.relay_service.clone(), self.membership.create_service()];
+        services.push(self.lock_service.create_service());
         services.extend(self.peers.iter().map(PeerService::create_service));
         services
     }

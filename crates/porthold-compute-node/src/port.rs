@@ -21,6 +21,7 @@ use crate::limits::{BufferBudget, Limits};
 use crate::local_readers::{PrimaryClient, ReaderSocket, accept_readers};
 use crate::metrics::LoopMetrics;
 use crate::peers::membership::Membership;
+use crate::write_lock::LockService;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
@@ -110,8 +111,8 @@ pub(crate) struct NodeOptions {
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) membership: Option<Arc<Membership>>,
     pub(crate) unix_listener: Option<UnixListener>,
-    /// Where processes attach to the cache, and the log that proves their history.
-    pub(crate) readers: Option<(ReaderSocket, Arc<dyn LogService>)>,
+    /// Where processes attach to the cache, the log that proves their history, and their write lock.
+    pub(crate) readers: Option<(ReaderSocket, Arc<dyn LogService>, Arc<LockService>)>,
 }
 
 /// A running client port. Dropping it closes every connection at once.
@@ -195,11 +196,12 @@ impl ClientPort {
             tasks.spawn(watch_isolation(state.clone())),
             tasks.spawn(accept_clients(listener, unix_listener, state.clone(), senders)),
         ];
-        if let Some((socket, log)) = readers {
+        if let Some((socket, log, lock_service)) = readers {
             let connections = state.connections.clone();
             endless_tasks.push(tasks.spawn(accept_readers(
                 socket,
                 log,
+                lock_service,
                 connections,
                 state.clone(),
             )));

@@ -73,6 +73,6 @@ pub use porthold_cache::{
 pub use snapshot::Position;
 pub use transaction::{Operation, Transaction, create_commit_id, hash_commit_id};
 pub use write_lock::{
-    LockEvent, LockSession, MAX_GRANT_PENDING_BYTES, MAX_LOCK_WAITER_COUNT, RecordCursor,
-    SequencedRecord, describe_lost_hold,
+    LockEvent, LockSession, MAX_GRANT_RECORD_BYTES, MAX_LOCK_WAITER_COUNT, RecordCursor,
+    SequencedRecord,
 };

@@ -189,15 +189,10 @@ impl Shared {
         let Some(mut sequencer) = self.lock_sequencer(usize::MAX) else {
             return Err(self.create_read_only_error());
         };
-        // This thread may have evaluated the commits in the inbox.
-        let must_wake = sequencer.queue.can_send_batch();
         let is_open = lock_spinning(&self.inbox).find_epoch(epoch) == Some(sequencer.epoch);
         let result = is_open.then(|| request(&mut sequencer));
         self.update_mirrors(&sequencer);
         drop(sequencer);
-        if must_wake {
-            self.driver_wakeup.notify_one();
-        }
         result.ok_or_else(|| self.create_read_only_error())
     }
 

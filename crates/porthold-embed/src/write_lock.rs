@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use porthold_compute::{Compute, LockEvent, LockSession, RecordCursor, SequencedRecord};
 use porthold_core::{
     AfterCommit, CommitTicket, Error, LOCK_SPIN_DURATION, LockGrant, Lsn, MAX_COMMIT_TICKET_COUNT,
-    PageWrites, PendingChanges, Result, WriteLock, compute_deadline,
+    PageWrites, PendingChanges, Result, WriteLock, compute_deadline, describe_discarded_changes,
 };
 
 /// Nothing wakes a waiter when the offer to an earlier one expires, so it tries this often.
@@ -169,11 +169,7 @@ impl WriteLock for EmbeddedWriteLock {
     }
 
     fn wait_until_durable(&mut self, lsn: Lsn, timeout: Duration) -> Result<()> {
-        let describe_discard = || {
-            Error::Unavailable(format!(
-                "the primary has changed, and may have discarded the changes through lsn={lsn}"
-            ))
-        };
+        let describe_discard = || describe_discarded_changes(lsn);
         let (session, durable_lsn) =
             self.session.as_ref().zip(self.durable_lsn).ok_or_else(describe_discard)?;
         if lsn <= durable_lsn {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use porthold_core::{Error, Lsn, Result};
+use porthold_protocol::resp::attach::Purpose;
 use porthold_protocol::resp::{TaggedReply, parse_tagged_reply};
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -462,7 +463,9 @@ impl Channel {
         let link = self.link.as_mut().expect("the caller has a link");
         // Hits may continue meanwhile, but a node that has been replaced publishes nothing newer.
         self.view.observe_position();
-        if let Some(descriptors) = link.continue_handshake(&self.target, self.view.position())? {
+        if let Some(descriptors) =
+            link.continue_handshake(&self.target, self.view.position(), Purpose::Commands)?
+        {
             self.view.attach_cache(descriptors)?;
             self.statistics.attach_count += 1;
             self.link_failure_count = 0;
@@ -548,13 +551,13 @@ impl Drop for Channel {
 
 /// Returns the delay after a failure that `earlier_failure_count` others preceded. Its jitter comes
 /// from the kernel, so that forked readers differ.
-fn draw_backoff(earlier_failure_count: u32) -> Duration {
+pub(crate) fn draw_backoff(earlier_failure_count: u32) -> Duration {
     let Some(exponent) = earlier_failure_count.checked_sub(1) else { return Duration::ZERO };
     let delay = (MIN_BACKOFF * (1 << exponent.min(16))).min(MAX_BACKOFF);
     let fraction = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
     delay.mul_f64(0.5 + fraction)
 }
 
-fn describe_resource_error(error: std::io::Error) -> Error {
+pub(crate) fn describe_resource_error(error: std::io::Error) -> Error {
     Error::Unavailable(format!("the operating system refused a resource of the reader: {error}"))
 }

@@ -14,6 +14,7 @@
 //! | `channel` | The requests in flight: their deadlines, retries and completions |
 //! | `request` | Encodes each kind of request, and interprets its replies |
 //! | `link`, `target` | The socket and its handshake, and the node that it leads to |
+//! | `write_lock` | The primary's write lock, on a socket of its own |
 //! | `descriptor`, `fork` | The pollable descriptor, and the detection of a forked child |
 
 mod channel;
@@ -27,8 +28,13 @@ mod request;
 mod target;
 mod types;
 mod view;
+mod write_lock;
 
 pub use porthold_client::{Commit, Session, Slice};
-pub use porthold_core::{Error, Lsn, PAGE_SIZE, PageId, Result};
+pub use porthold_core::{
+    AfterCommit, CommitTicket, Error, LockGrant, Lsn, PAGE_SIZE, PageId, PageWrites, Result,
+    WriteLock,
+};
 pub use reader::Reader;
 pub use types::{AttachOptions, Position, ReaderStatistics, RequestId, Snapshot, Value};
+pub use write_lock::AttachedWriteLock;

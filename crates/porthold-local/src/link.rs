@@ -6,7 +6,9 @@ use std::os::fd::OwnedFd;
 use std::os::linux::net::SocketAddrExt;
 
 use porthold_core::{Error, LogPosition, Result};
-use porthold_protocol::resp::attach::{AttachReply, Challenge, MAX_DESCRIPTOR_COUNT, Transcript};
+use porthold_protocol::resp::attach::{
+    AttachReply, Challenge, MAX_DESCRIPTOR_COUNT, Purpose, Transcript,
+};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{
@@ -91,6 +93,7 @@ impl Link {
         &mut self,
         target: &Target,
         position: LogPosition,
+        purpose: Purpose,
     ) -> Result<Option<Vec<OwnedFd>>> {
         if let Phase::AwaitingReply(transcript) = &self.phase {
             let Some((reply, descriptors)) = self.receive_message()? else { return Ok(None) };
@@ -101,8 +104,13 @@ impl Link {
         let Some((challenge, _)) = self.receive_message()? else { return Ok(None) };
         let challenge = Challenge(challenge);
         target.check_identity(challenge.parse_identity()?, &target.node_name)?;
-        let transcript =
-            Transcript::answer_challenge(&target.address, &challenge, &target.token, position);
+        let transcript = Transcript::answer_challenge(
+            &target.address,
+            &challenge,
+            &target.token,
+            position,
+            purpose,
+        );
         self.output.extend_from_slice(&transcript.request().0);
         self.phase = Phase::AwaitingReply(transcript.into());
         self.send_output()?;

@@ -65,6 +65,12 @@ impl View {
         true
     }
 
+    /// Returns the newest LSN that the cache is known to have published.
+    pub fn get_visible_lsn(&mut self) -> Lsn {
+        self.observe_position();
+        self.published_lsn
+    }
+
     /// Returns the cache, if it has published `lsn`.
     #[inline(always)]
     fn find_cache(&mut self, lsn: Lsn) -> Option<&AttachedCache> {

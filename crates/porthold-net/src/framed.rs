@@ -42,6 +42,8 @@ pub enum FramedServiceId {
     Membership = 4,
     /// The log's end, from a log node.
     LogEnd = 5,
+    /// The write lock, from the primary, for the processes that are attached to another compute.
+    WriteLock = 6,
 }
 
 /// What a port does with the framed connections that name `id`.

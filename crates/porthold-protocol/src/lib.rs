@@ -11,6 +11,7 @@ pub mod relay;
 pub mod resp;
 pub mod version;
 pub mod wire;
+pub mod write_lock;
 
 pub use admin::{
     AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,

@@ -9,8 +9,8 @@ use porthold_compute::{Compute, Position};
 use porthold_core::{Deadline, Error, LogPosition, LogService, Result};
 use porthold_net::{Access, ConnectionPermit, PeerKind, convert_unix_stream};
 use porthold_protocol::resp::attach::{
-    AttachAddress, AttachReply, AttachRequest, Challenge, MAX_DESCRIPTOR_COUNT, REQUEST_BYTES,
-    Transcript,
+    AttachAddress, AttachReply, AttachRequest, Challenge, MAX_DESCRIPTOR_COUNT, Purpose,
+    REQUEST_BYTES, Transcript,
 };
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -26,6 +26,12 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a handshake waits for the compute to become ready, and for the log.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// An authenticated socket, by its [`Purpose`].
+pub(super) enum Attachment {
+    Reader(Box<NewConnection>),
+    Writer(UnixStream, ConnectionPermit),
+}
+
 /// Runs the handshake on `stream`, and returns it as an authenticated connection.
 pub(super) async fn attach_reader(
     mut stream: UnixStream,
@@ -33,13 +39,17 @@ pub(super) async fn attach_reader(
     address: &AttachAddress,
     log: &dyn LogService,
     port: &PortState,
-) -> io::Result<NewConnection> {
+) -> io::Result<Attachment> {
     let exchange = exchange_messages(&mut stream, &permit, address, log, port);
     let result = permit.run_until_evicted(timeout(HANDSHAKE_TIMEOUT, exchange)).await;
-    let access = result.ok_or_else(|| io::Error::other("the port is full"))???;
+    let (access, purpose) = result.ok_or_else(|| io::Error::other("the port is full"))???;
+    if purpose == Purpose::WriteLock {
+        return Ok(Attachment::Writer(stream, permit));
+    }
     let mut session = SessionState::new(permit.get_id(), port);
     session.grant_access(access);
-    Ok((Socket::new(convert_unix_stream(stream)?, permit, None), session))
+    let socket = Socket::new(convert_unix_stream(stream)?, permit, None);
+    Ok(Attachment::Reader(Box::new((socket, session))))
 }
 
 async fn exchange_messages(
@@ -48,7 +58,7 @@ async fn exchange_messages(
     address: &AttachAddress,
     log: &dyn LogService,
     port: &PortState,
-) -> io::Result<Access> {
+) -> io::Result<(Access, Purpose)> {
     let challenge = Challenge::new(port.identity);
     stream.write_all(&challenge.0).await?;
     let mut request = AttachRequest([0; REQUEST_BYTES]);
@@ -61,11 +71,11 @@ async fn exchange_messages(
         send_reply(stream, &transcript.create_reply(None, Err(&error)), &[])?;
         return Err(io::Error::other(error));
     };
-    match admit_reader(&request, permit, log, &port.compute).await {
+    match admit_reader(&request, access, permit, log, &port.compute).await {
         Ok(()) => {
             let descriptors = port.compute.cache().share_descriptors();
             send_reply(stream, &transcript.create_reply(Some(token), Ok(())), &descriptors)?;
-            Ok(access)
+            Ok((access, request.get_purpose()))
         }
         Err(error) => {
             send_reply(stream, &transcript.create_reply(Some(token), Err(&error)), &[])?;
@@ -77,11 +87,15 @@ async fn exchange_messages(
 /// Checks that this node can serve a reader that has authenticated.
 async fn admit_reader(
     request: &AttachRequest,
+    access: Access,
     permit: &ConnectionPermit,
     log: &dyn LogService,
     compute: &Compute,
 ) -> Result<()> {
     let position = request.parse_position()?;
+    if request.get_purpose() == Purpose::WriteLock && access != Access::ReadWrite {
+        return Err(Error::Unauthorized("the write lock requires the read-write token".into()));
+    }
     let deadline = Deadline::now() + ADMISSION_TIMEOUT;
     let check_node = async {
         compute.wait_until_ready(deadline).await?;

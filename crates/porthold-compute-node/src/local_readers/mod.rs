@@ -20,9 +20,10 @@ use porthold_protocol::resp::attach::AttachAddress;
 use tokio::net::UnixListener;
 
 pub(crate) use self::forwarding::{ForwardedCommand, PrimaryClient};
-use self::handshake::attach_reader;
+use self::handshake::{Attachment, attach_reader};
 use crate::acceptor::{assign_connection, bind_unix_socket};
 use crate::port::PortState;
+use crate::write_lock::LockService;
 
 /// The socket at which readers attach.
 pub(crate) struct ReaderSocket {
@@ -60,6 +61,7 @@ fn bind_abstract_socket(address: &AttachAddress) -> io::Result<UnixListener> {
 pub(crate) async fn accept_readers(
     socket: ReaderSocket,
     log: Arc<dyn LogService>,
+    lock_service: Arc<LockService>,
     connections: ConnectionTable,
     port: Arc<PortState>,
 ) {
@@ -72,13 +74,18 @@ pub(crate) async fn accept_readers(
                 handshakes.push(attach_reader(stream, permit, &socket.address, &*log, &port));
             }
             Some(result) = handshakes.next() => match result {
-                Ok(connection) => {
+                Ok(Attachment::Writer(socket, permit)) => {
+                    if let Err(error) = lock_service.add_writer(socket, permit) {
+                        tracing::warn!(%error, "cannot serve the write lock");
+                    }
+                }
+                Ok(Attachment::Reader(connection)) => {
                     // A reader with many sessions is never idle, so it cannot move later. Choosing by
                     // the loops' connections, of which some are idle, would put two on one loop.
                     let first_index = port.find_first_accepting_loop();
                     let loop_index = first_index + reader_count % (port.loops.len() - first_index);
                     reader_count += 1;
-                    assign_connection(&port, loop_index, connection).await;
+                    assign_connection(&port, loop_index, *connection).await;
                 }
                 Err(error) => tracing::debug!(%error, "a reader's handshake failed"),
             },

@@ -12,25 +12,29 @@ use std::task::{Context, Poll};
 
 use porthold_core::{
     AfterCommit, CommitId, Epoch, Error, HoldStart, IdAge, LockGeneration, LockedCommitId, Lsn,
-    Outcome, Result, format_lsn_id,
+    Outcome, Result, describe_lost_hold, format_lsn_id,
 };
 
 pub(crate) use self::queue::LockQueue;
 use self::queue::Signal;
 pub use self::queue::{LockEvent, MAX_LOCK_WAITER_COUNT};
-pub use self::sequencing::MAX_GRANT_PENDING_BYTES;
-use crate::append_queue::Durability;
+use self::sequencing::MAX_GRANT_PENDING_BYTES;
+use crate::append_queue::{Durability, MAX_RETAINED_BYTES};
 use crate::sequencer::Sequencer;
 use crate::shared::Shared;
 use crate::{Compute, hash_commit_id};
+
+/// The most bytes that one call reads into a [`RecordCursor`].
+pub const MAX_GRANT_RECORD_BYTES: usize = MAX_GRANT_PENDING_BYTES + MAX_RETAINED_BYTES;
 
 /// Which records a writer lacks, and the buffer that receives them.
 #[derive(Debug, Default)]
 pub struct RecordCursor {
     /// The writer has this primary's records through here, or needs none of them.
     pub end_lsn: Lsn,
-    /// Whether the writer reads a replica's cache, and so needs durable records too.
-    pub needs_durable_records: bool,
+    /// If the writer reads a replica's cache, an LSN that is visible there. The durable records after
+    /// it spare the holder a wait for replay.
+    pub replica_lsn: Option<Lsn>,
     /// The records that end at `end_lsn`, after a call that reads some. They follow the earlier
     /// ones, or else start at a durable LSN.
     pub records: Vec<u8>,
@@ -44,8 +48,8 @@ impl RecordCursor {
 
     fn read_records(&mut self, sequencer: &Sequencer) {
         let queue = &sequencer.queue;
-        let first_lsn =
-            if self.needs_durable_records { queue.get_retained_lsn() } else { queue.durable_lsn };
+        let first_lsn = self.replica_lsn.unwrap_or(queue.durable_lsn);
+        let first_lsn = first_lsn.clamp(queue.get_retained_lsn(), queue.durable_lsn);
         self.records.clear();
         queue.copy_records(self.end_lsn.clamp(first_lsn, queue.end_lsn), &mut self.records);
         self.end_lsn = queue.end_lsn;
@@ -77,6 +81,8 @@ pub struct LockSession {
     epoch: Epoch,
     signal: Arc<Signal>,
     state: State,
+    is_batching: bool,
+    has_unflushed_records: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -95,7 +101,14 @@ impl Compute {
     pub fn open_lock_session(&self) -> Result<LockSession> {
         let shared = self.shared.clone();
         let epoch = shared.run_sequenced(None, |sequencer| Ok(sequencer.epoch))?;
-        Ok(LockSession { shared, epoch, signal: Arc::default(), state: State::Idle })
+        Ok(LockSession {
+            shared,
+            epoch,
+            signal: Arc::default(),
+            state: State::Idle,
+            is_batching: false,
+            has_unflushed_records: false,
+        })
     }
 }
 
@@ -119,17 +132,45 @@ impl LockSession {
     }
 
     /// Runs `request`, and wakes the waiters that it has advanced before it wakes the driver.
-    fn run_sequenced<T>(&self, request: impl FnOnce(&mut Sequencer) -> Result<T>) -> Result<T> {
+    fn run_sequenced<T>(
+        &mut self,
+        request: impl FnOnce(&Self, &mut Sequencer) -> Result<T>,
+    ) -> Result<T> {
         let (result, wakeups, must_wake_driver) =
             self.shared.run_without_wakeup(Some(self.epoch), |sequencer| {
-                let result = request(sequencer);
-                (result, sequencer.advance_lock_waiters(), sequencer.queue.can_send_batch())
+                let end_lsn = sequencer.queue.end_lsn;
+                let result = request(self, sequencer);
+                let has_appended = sequencer.queue.end_lsn > end_lsn;
+                (
+                    result,
+                    sequencer.advance_lock_waiters(),
+                    has_appended && sequencer.queue.can_send_batch(),
+                )
             })?;
         drop(wakeups);
-        if must_wake_driver {
-            self.shared.driver_wakeup.notify_one();
+        self.has_unflushed_records |= must_wake_driver;
+        if !self.is_batching {
+            self.flush();
         }
         result
+    }
+
+    /// With batching, a call that appends records may leave them unsent until [`Self::flush`]. That
+    /// lets the caller serve the next holder first.
+    pub fn set_batching(&mut self, is_batching: bool) {
+        self.is_batching = is_batching;
+    }
+
+    /// Returns whether [`Self::flush`] has work.
+    pub fn has_unflushed_records(&self) -> bool {
+        self.has_unflushed_records
+    }
+
+    /// Has the appended records sent to the log.
+    pub fn flush(&mut self) {
+        if std::mem::take(&mut self.has_unflushed_records) {
+            self.shared.driver_wakeup.notify_one();
+        }
     }
 
     /// Takes the lock and reads the records that `cursor` lacks, or else joins or stays in the queue.
@@ -146,15 +187,20 @@ impl LockSession {
                 return Err(Error::Invalid("this writer holds the write lock already".into()));
             }
         };
-        let result = self.run_sequenced(|sequencer| {
+        let result = self.run_sequenced(|session, sequencer| {
+            // Only a later primary can have written what the replica has replayed.
+            if cursor.replica_lsn > Some(sequencer.queue.end_lsn) {
+                return Err(Error::ReadOnly { primary: None });
+            }
             let ticket = known_ticket.unwrap_or_else(|| sequencer.lock.issue_ticket());
             let can_grant = sequencer.can_grant_lock();
-            let Some(number) = sequencer.lock.try_acquire(ticket, &self.signal, can_grant)? else {
+            let Some(number) = sequencer.lock.try_acquire(ticket, &session.signal, can_grant)?
+            else {
                 return Ok((State::Waiting { ticket }, None));
             };
             cursor.read_records(sequencer);
             let start = HoldStart {
-                generation: LockGeneration { epoch: self.epoch, number },
+                generation: LockGeneration { epoch: session.epoch, number },
                 durable_lsn: sequencer.queue.durable_lsn,
                 end_lsn: sequencer.queue.end_lsn,
                 commit_count: sequencer.commit_count,
@@ -193,12 +239,12 @@ impl LockSession {
             return;
         }
         // It fails only if the epoch, and so the lock, is ending.
-        let _ = self.run_sequenced(|sequencer| {
+        let _ = self.run_sequenced(|session, sequencer| {
             match state {
                 State::Idle => {}
                 State::Waiting { ticket } => sequencer.lock.remove_waiter(ticket),
                 State::Holding { next_commit } => {
-                    sequencer.end_hold(next_commit.generation.number, &self.shared.counters);
+                    sequencer.end_hold(next_commit.generation.number, &session.shared.counters);
                 }
             }
             Ok(())
@@ -233,13 +279,13 @@ impl LockSession {
         };
         let age = if is_resolvable { IdAge::LSN } else { IdAge::WITHOUT_RESEND };
         let outcome = Outcome { age, ..Outcome::new(hash_locked_commit_id(id), 0) };
-        let result = self.run_sequenced(|sequencer| {
+        let result = self.run_sequenced(|session, sequencer| {
             if !sequencer.lock.is_held_by(id.generation.number) {
                 return Err(describe_lost_hold(id.generation));
             }
-            let result = sequencer.append_writes(writes, outcome, self.shared.config.page_count);
+            let result = sequencer.append_writes(writes, outcome, session.shared.config.page_count);
             if result.is_err() || after == AfterCommit::Release {
-                sequencer.end_hold(id.generation.number, &self.shared.counters);
+                sequencer.end_hold(id.generation.number, &session.shared.counters);
             }
             result
         });
@@ -273,16 +319,16 @@ impl LockSession {
     /// # Errors
     ///
     /// [`Error::Expired`] if the id is too old to check.
-    pub fn resolve_commit(&self, id: LockedCommitId) -> Result<Option<SequencedRecord>> {
+    pub fn resolve_commit(&mut self, id: LockedCommitId) -> Result<Option<SequencedRecord>> {
         if id.generation.epoch > self.epoch {
             return Err(Error::ReadOnly { primary: None });
         }
         let stored_id = hash_locked_commit_id(id);
-        self.run_sequenced(|sequencer| {
+        self.run_sequenced(|session, sequencer| {
             let entry = sequencer.ids.find_entry(stored_id);
             let forgotten_lsn = sequencer.ids.get_forgotten_lsn();
-            if id.generation.epoch == self.epoch {
-                sequencer.end_hold(id.generation.number, &self.shared.counters);
+            if id.generation.epoch == session.epoch {
+                sequencer.end_hold(id.generation.number, &session.shared.counters);
             }
             if entry.is_none() && id.after_lsn < forgotten_lsn {
                 return Err(Error::Expired(format!(
@@ -298,15 +344,8 @@ impl LockSession {
 impl Drop for LockSession {
     fn drop(&mut self) {
         self.release();
+        self.flush();
     }
-}
-
-/// Returns the error of a commit whose hold `generation` ended before it was sequenced.
-pub fn describe_lost_hold(generation: LockGeneration) -> Error {
-    Error::Unavailable(format!(
-        "the write lock with generation={generation} was lost, and nothing was committed: its holder \
-         was paused or disconnected, or the primary has changed"
-    ))
 }
 
 fn hash_locked_commit_id(id: LockedCommitId) -> CommitId {

@@ -12,9 +12,7 @@ use std::time::Duration;
 
 pub use self::page_writes::{PageWrite, PageWrites};
 pub use self::pending_changes::PendingChanges;
-#[cfg(doc)]
-use crate::Error;
-use crate::{Epoch, Lsn, Result};
+use crate::{Epoch, Error, Lsn, Result};
 
 /// How long a position in the queue outlasts the call of [`WriteLock::acquire`] that took it.
 pub const LOCK_RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
@@ -157,4 +155,19 @@ pub trait WriteLock: Send {
     ///
     /// After any error they may have been discarded, so nothing read from them may be shown.
     fn wait_until_durable(&mut self, lsn: Lsn, timeout: Duration) -> Result<()>;
+}
+
+/// Returns the error of a commit whose hold `generation` ended before it was sequenced.
+pub fn describe_lost_hold(generation: LockGeneration) -> Error {
+    Error::Unavailable(format!(
+        "the write lock with generation={generation} was lost, and nothing was committed: its holder \
+         was paused or disconnected, or the primary has changed"
+    ))
+}
+
+/// Returns the error of a wait for changes through `lsn`, whose primary has lost its role.
+pub fn describe_discarded_changes(lsn: Lsn) -> Error {
+    Error::Unavailable(format!(
+        "the primary has changed, and may have discarded the changes through lsn={lsn}"
+    ))
 }

@@ -3,7 +3,7 @@
 //! 1. The node sends a [`Challenge`].
 //! 2. The reader sends an [`AttachRequest`], with the proof that it has a token.
 //! 3. The node sends an [`AttachReply`], with the proof that it has the same token, and the
-//!    descriptors of its cache. The socket then carries tagged commands of the client port.
+//!    descriptors of its cache. The socket then serves the request's [`Purpose`].
 //!
 //! Any process can bind an abstract address while the node is down. So no token is ever sent, and each
 //! proof is an HMAC of both nonces and the socket's name. Every message has a fixed size.
@@ -35,7 +35,16 @@ pub const MAX_DESCRIPTOR_COUNT: usize = 8;
 
 const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 32;
-const REQUEST_BODY_BYTES: usize = size_of::<Preface>() + NONCE_BYTES + 8 + 8;
+const REQUEST_BODY_BYTES: usize = size_of::<Preface>() + NONCE_BYTES + 8 + 8 + 1;
+
+/// What a socket carries after its handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Tagged commands of the client port.
+    Commands = 0,
+    /// The messages of the [write lock](crate::write_lock), which require the read-write token.
+    WriteLock = 1,
+}
 
 /// Where a node accepts readers.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -126,6 +135,12 @@ impl AttachRequest {
         let epoch_id = EpochId(input.get_u64_le());
         Ok(LogPosition { epoch_id, lsn: Lsn(input.get_u64_le()) })
     }
+
+    /// Returns what the reader wants the socket for.
+    pub fn get_purpose(&self) -> Purpose {
+        let is_write_lock = self.0[REQUEST_BODY_BYTES - 1] == Purpose::WriteLock as u8;
+        if is_write_lock { Purpose::WriteLock } else { Purpose::Commands }
+    }
 }
 
 /// The node's last message.
@@ -154,12 +169,14 @@ impl Transcript {
         challenge: &Challenge,
         token: &str,
         position: LogPosition,
+        purpose: Purpose,
     ) -> Self {
         let mut request = [0; REQUEST_BYTES];
         let mut output = &mut request[..];
         put_prefix(&mut output);
         output.put_u64_le(position.epoch_id.0);
         output.put_u64_le(position.lsn.0);
+        output.put_u8(purpose as u8);
         let mut transcript = Self::new(address, challenge, AttachRequest(request));
         let proof = hmac::sign(&create_key(token), &transcript.format_reader_claim());
         transcript.request.0[REQUEST_BODY_BYTES..].copy_from_slice(proof.as_ref());
@@ -260,7 +277,9 @@ mod tests {
     fn a_request_proves_only_its_token_challenge_address_and_position() {
         let address = create_address("replica-0");
         let challenge = Challenge::new(DatabaseIdentity::default());
-        let request = *Transcript::answer_challenge(&address, &challenge, "a", POSITION).request();
+        let request =
+            *Transcript::answer_challenge(&address, &challenge, "a", POSITION, Purpose::Commands)
+                .request();
         assert_eq!(request.parse_position(), Ok(POSITION));
         assert!(Transcript::new(&address, &challenge, request).proves_token("a"));
         assert!(!Transcript::new(&address, &challenge, request).proves_token("b"));
@@ -279,8 +298,9 @@ mod tests {
     fn a_reply_counts_only_with_the_token_of_its_request() {
         let address = create_address("replica-0");
         let challenge = Challenge::new(DatabaseIdentity::default());
-        let [transcript, other] =
-            [(); 2].map(|()| Transcript::answer_challenge(&address, &challenge, "a", POSITION));
+        let [transcript, other] = [(); 2].map(|()| {
+            Transcript::answer_challenge(&address, &challenge, "a", POSITION, Purpose::Commands)
+        });
         for result in
             [Ok(()), Err(Error::Diverged("x".into())), Err(Error::Unavailable("y".into()))]
         {

@@ -13,8 +13,8 @@ use porthold_config::ClusterConfig;
 use porthold_core::LogPosition;
 use porthold_local::{PAGE_SIZE, Slice};
 use porthold_protocol::resp::attach::{
-    AttachAddress, AttachReply, CHALLENGE_BYTES, Challenge, MAX_DESCRIPTOR_COUNT, REPLY_BYTES,
-    Transcript,
+    AttachAddress, AttachReply, CHALLENGE_BYTES, Challenge, MAX_DESCRIPTOR_COUNT, Purpose,
+    REPLY_BYTES, Transcript,
 };
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
@@ -28,11 +28,11 @@ use rustix::process::{
 use super::*;
 
 /// A forked process. Dropping it kills it.
-struct Child(Option<Pid>);
+pub struct Child(pub Option<Pid>);
 
 impl Child {
     /// Runs `work` in a child, which exits with status 1 if it panics.
-    fn fork(work: impl FnOnce()) -> Self {
+    pub fn fork(work: impl FnOnce()) -> Self {
         // SAFETY: the child uses only the allocator, which the C library keeps usable, and a reader.
         let pid = unsafe { libc::fork() };
         assert!(pid >= 0);
@@ -45,13 +45,13 @@ impl Child {
     }
 
     #[track_caller]
-    fn expect_success(mut self) {
+    pub fn expect_success(mut self) {
         let (_, status) = waitpid(self.0.take(), WaitOptions::empty()).unwrap().unwrap();
         assert_eq!(status.exit_status(), Some(0), "{status:?}");
     }
 
     #[track_caller]
-    fn wait_until_stopped(&self) {
+    pub fn wait_until_stopped(&self) {
         let (_, status) = waitpid(self.0, WaitOptions::UNTRACED).unwrap().unwrap();
         assert!(status.stopped(), "{status:?}");
     }
@@ -73,8 +73,13 @@ fn attach_raw(workspace: &Workspace, token: &str) -> (UnixStream, Vec<OwnedFd>, 
     let mut socket = UnixStream::connect_addr(&address.to_socket_address().unwrap()).unwrap();
     let mut challenge = Challenge([0; CHALLENGE_BYTES]);
     assert!(receive_message(&socket, &mut challenge.0).is_empty());
-    let transcript =
-        Transcript::answer_challenge(&address, &challenge, token, LogPosition::default());
+    let transcript = Transcript::answer_challenge(
+        &address,
+        &challenge,
+        token,
+        LogPosition::default(),
+        Purpose::Commands,
+    );
     socket.write_all(&transcript.request().0).unwrap();
     let mut reply = AttachReply([0; REPLY_BYTES]);
     let descriptors = receive_message(&socket, &mut reply.0);

@@ -4,6 +4,7 @@ mod hits;
 mod isolation;
 mod requests;
 mod restarts;
+mod write_lock;
 
 use std::os::fd::BorrowedFd;
 use std::time::Duration;

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::time::Instant;
 
 use porthold_config::ClusterConfig;
+use porthold_core::WriteLock;
 use porthold_local::{PAGE_SIZE, Slice, Value};
 
 use super::*;
@@ -110,6 +111,10 @@ fn a_token_grants_what_it_does_on_the_client_port() {
     let session = Session::default();
     let lsn = add_number(&mut attach_with("read-write"), &session, 7, 5).unwrap();
     let mut reader = attach_with("read-only");
+    let grant = attach_with("read-write").create_write_lock().unwrap().acquire(TIMEOUT);
+    assert!(grant.unwrap().is_some_and(|grant| grant.end_lsn >= lsn));
+    let result = reader.create_write_lock().unwrap().acquire(TIMEOUT);
+    assert!(matches!(result, Err(Error::Unauthorized(_))), "{result:?}");
     assert_eq!(read_number(&mut reader, &session, 7), Ok(5));
     for result in [
         add_number(&mut reader, &session, 7, 1).map(drop),

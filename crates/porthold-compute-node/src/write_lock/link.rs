@@ -1,0 +1,170 @@
+//! Carries writers' messages: over a writer's own socket, and over a connection that many share.
+
+use std::collections::HashMap;
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes};
+use futures::stream::{self, BoxStream, SelectAll};
+use futures::{SinkExt, StreamExt};
+use porthold_core::{Error, MAX_COMMIT_TICKET_COUNT};
+use porthold_net::FramedConnection;
+use porthold_protocol::frame::{FrameCodec, begin_frame, end_frame};
+use porthold_protocol::write_lock::{LockReply, MAX_REPLY_BYTES, MAX_REQUEST_BYTES};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::sync::mpsc;
+use tokio_util::codec::{FramedRead, FramedWrite};
+
+/// Further requests wait in their socket.
+const REQUEST_QUEUE_LENGTH: usize = 16;
+/// A writer that leaves more replies unread is disconnected, so that it delays no other.
+const REPLY_QUEUE_LENGTH: usize = 2 * MAX_COMMIT_TICKET_COUNT;
+
+/// One end of a writer's connection, which ends when either is dropped.
+pub(super) struct Link {
+    pub sender: mpsc::Sender<Bytes>,
+    pub receiver: mpsc::Receiver<Bytes>,
+}
+
+impl Link {
+    /// Returns the end that sends requests, and the end that sends replies.
+    pub fn create_pair() -> (Self, Self) {
+        let (request_sender, requests) = mpsc::channel(REQUEST_QUEUE_LENGTH);
+        let (reply_sender, replies) = mpsc::channel(REPLY_QUEUE_LENGTH);
+        let writer_end = Self { sender: request_sender, receiver: replies };
+        (writer_end, Self { sender: reply_sender, receiver: requests })
+    }
+
+    /// Ends the connection from the end that sends replies.
+    pub fn close_with_error(self, error: Error) {
+        // The writer may have left.
+        let _ = self.sender.try_send(LockReply::Closing(error).encode());
+    }
+}
+
+/// Copies between a writer's socket and its `link`, until either ends.
+pub(super) async fn connect_socket(mut socket: UnixStream, link: Link) -> io::Result<()> {
+    let Link { sender, mut receiver } = link;
+    let (input, output) = socket.split();
+    let codec = FrameCodec { max_body_bytes: MAX_REQUEST_BYTES };
+    let (mut input, mut output) = (FramedRead::new(input, codec), FramedWrite::new(output, codec));
+    let copy_requests = async {
+        while let Some(request) = input.next().await.transpose()? {
+            if sender.send(request).await.is_err() {
+                // The last reply says why.
+                std::future::pending::<()>().await;
+            }
+        }
+        Ok(())
+    };
+    let copy_replies = async {
+        while let Some(reply) = receiver.recv().await {
+            output.send(&reply[..]).await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        result = copy_replies => result,
+        result = copy_requests => result,
+    }
+}
+
+/// Which end of a shared connection this node is.
+pub(super) enum Side<'a> {
+    /// A replica, which adds these links.
+    Replica(BoxStream<'a, Link>),
+    /// The primary, which calls this for the link of each new writer.
+    Primary(&'a (dyn Fn() -> Link + Sync)),
+}
+
+/// Carries many links over `connection`, until it fails.
+///
+/// Each frame starts with a `u64` that the replica numbers its writers with, and which alone ends
+/// that writer's link. A first byte of [`OPEN`] after it starts one.
+pub(super) async fn share_connection(
+    connection: FramedConnection,
+    side: Side<'_>,
+) -> io::Result<()> {
+    let parts = connection.into_parts();
+    let (input, mut output) = tokio::io::split(parts.io);
+    let codec = FrameCodec { max_body_bytes: MAX_REPLY_BYTES + size_of::<u64>() };
+    let mut input = FramedRead::new(input, codec);
+    *input.read_buffer_mut() = parts.read_buf;
+    let senders = parking_lot::Mutex::new(HashMap::<u64, mpsc::Sender<Bytes>>::new());
+    let (opened_sender, mut opened_receiver) = mpsc::channel(1);
+    let (mut new_links, accept_writer) = match side {
+        Side::Replica(links) => (Some(links), None),
+        Side::Primary(accept_writer) => (None, Some(accept_writer)),
+    };
+    let receive_frames = async {
+        while let Some(mut body) = input.next().await.transpose()? {
+            let number = body.try_get_u64_le().map_err(io::Error::other)?;
+            let sender = senders.lock().get(&number).cloned();
+            match (sender, accept_writer) {
+                (None, Some(accept_writer)) if body[..] == [OPEN] => {
+                    let Link { sender, receiver } = accept_writer();
+                    senders.lock().insert(number, sender);
+                    opened_sender.send((number, receiver)).await.map_err(io::Error::other)?;
+                }
+                (None, _) => {}
+                (Some(_), _) if body.is_empty() => _ = senders.lock().remove(&number),
+                // A session takes its requests promptly, or has ended.
+                (Some(sender), Some(_)) => _ = sender.send(body).await,
+                (Some(sender), None) => {
+                    if sender.try_send(body).is_err() {
+                        senders.lock().remove(&number);
+                    }
+                }
+            }
+        }
+        Ok(())
+    };
+    let send_frames = async {
+        let (mut messages, mut buffer) = (SelectAll::new(), bytes::BytesMut::new());
+        let mut writer_count = 0;
+        loop {
+            let new_link = async { new_links.as_mut()?.next().await };
+            let (number, body) = tokio::select! {
+                biased;
+                Some((number, receiver)) = opened_receiver.recv() => {
+                    messages.push(list_messages(number, receiver));
+                    continue;
+                }
+                Some(Link { sender, receiver }) = new_link => {
+                    writer_count += 1;
+                    senders.lock().insert(writer_count, sender);
+                    messages.push(list_messages(writer_count, receiver));
+                    (writer_count, Bytes::from_static(&[OPEN]))
+                }
+                Some(message) = messages.next() => message,
+            };
+            if body.is_empty() {
+                senders.lock().remove(&number);
+            }
+            let offset = begin_frame(&mut buffer);
+            buffer.put_u64_le(number);
+            buffer.put_slice(&body);
+            end_frame(&mut buffer, offset);
+            output.write_all_buf(&mut buffer).await?;
+            output.flush().await?;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = send_frames => result,
+        result = receive_frames => result,
+    }
+}
+
+/// No message of the write lock is of this kind.
+const OPEN: u8 = 0;
+
+/// Returns the messages of the writer `number`, and then an empty one.
+fn list_messages(
+    number: u64,
+    mut receiver: mpsc::Receiver<Bytes>,
+) -> impl futures::Stream<Item = (u64, Bytes)> + Unpin {
+    let bodies = stream::poll_fn(move |context| receiver.poll_recv(context));
+    bodies.chain(stream::iter([Bytes::new()])).map(move |body| (number, body))
+}

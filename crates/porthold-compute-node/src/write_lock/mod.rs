@@ -1,0 +1,213 @@
+//! Serves the write lock to attached processes. See `journal/design/write-lock.md`.
+//!
+//! The primary runs a session for each writer. A replica passes its writers' messages to the primary's
+//! admin port unchanged, over one connection. All of it runs on one thread, which starts with the first
+//! writer, so that a hand-over wakes no thread of the node and no read delays it.
+
+mod link;
+mod session;
+mod spinner;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use porthold_compute::Compute;
+use porthold_core::{DatabaseIdentity, Epoch, Error, Result, unpin_thread};
+use porthold_net::{
+    ConnectionPermit, FramedConnection, FramedService, FramedServiceId, Transport, Workers,
+    describe_connection_error,
+};
+use porthold_server::NodeContext;
+use tokio::net::UnixStream;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use self::link::{Link, Side, connect_socket, share_connection};
+use self::session::serve_writer;
+use self::spinner::Spinner;
+use crate::peers::membership::Membership;
+
+/// New writers that wait for the connection to the primary. Further ones wait for room.
+const FORWARDING_QUEUE_LENGTH: usize = 256;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a replica compares its connection's epoch with the log's last status.
+const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A node's part in the write lock. Dropping it closes every writer's connection.
+pub(crate) struct LockService {
+    state: Arc<State>,
+    /// The thread, and the queue of the writers that it forwards.
+    thread: Mutex<Option<(Workers, mpsc::Sender<Link>)>>,
+}
+
+struct State {
+    compute: Compute,
+    membership: Arc<Membership>,
+    transport: Transport,
+    identity: DatabaseIdentity,
+    spinner: Spinner,
+}
+
+impl LockService {
+    pub(crate) fn new(
+        context: &NodeContext,
+        compute: Compute,
+        membership: Arc<Membership>,
+    ) -> Self {
+        let state = State {
+            compute,
+            membership,
+            transport: context.transport.clone_without_redirects(),
+            identity: context.cluster.get_identity(),
+            spinner: Spinner::default(),
+        };
+        Self { state: Arc::new(state), thread: Mutex::new(None) }
+    }
+
+    /// Returns the thread's runtime and its queue of forwarded writers, and starts it if necessary.
+    fn start_thread(&self) -> io::Result<(Handle, mpsc::Sender<Link>)> {
+        let mut thread = self.thread.lock();
+        if thread.is_none() {
+            let workers = Workers::start("write-lock", 1, &[])?;
+            let (sender, receiver) = mpsc::channel(FORWARDING_QUEUE_LENGTH);
+            let runtime = workers.list_runtimes().remove(0);
+            let state = self.state.clone();
+            runtime.spawn(async move {
+                unpin_thread();
+                state.spinner.run().await;
+            });
+            runtime.spawn(self.state.clone().forward_writers(receiver));
+            *thread = Some((workers, sender));
+        }
+        let (workers, sender) = thread.as_ref().expect("it was started above");
+        Ok((workers.list_runtimes().remove(0), sender.clone()))
+    }
+
+    /// Serves an attached process that has proved the read-write token.
+    pub(crate) fn add_writer(
+        &self,
+        socket: UnixStream,
+        permit: ConnectionPermit,
+    ) -> io::Result<()> {
+        let socket = socket.into_std()?;
+        let (runtime, forwarded_writers) = self.start_thread()?;
+        let state = self.state.clone();
+        runtime.spawn(async move {
+            let _permit = permit;
+            let (writer_end, node_end) = Link::create_pair();
+            if state.compute.get_status().is_primary {
+                state.spawn_session(node_end, false);
+            } else {
+                forwarded_writers.send(node_end).await.map_err(io::Error::other)?;
+            }
+            connect_socket(UnixStream::from_std(socket)?, writer_end).await
+        });
+        Ok(())
+    }
+
+    /// Returns the service with which the admin port accepts other computes' writers.
+    pub(crate) fn create_service(self: &Arc<Self>) -> FramedService {
+        let service = Arc::downgrade(self);
+        let handler = move |connection| -> BoxFuture<'static, ()> {
+            let mut task = JoinSet::new();
+            if let Some(service) = service.upgrade()
+                && let Ok((runtime, _)) = service.start_thread()
+            {
+                task.spawn_on(service.state.clone().serve_replica(connection), &runtime);
+            }
+            Box::pin(async move { _ = task.join_next().await })
+        };
+        let identity = self.state.identity;
+        FramedService { id: FramedServiceId::WriteLock, identity, handler: Arc::new(handler) }
+    }
+}
+
+impl State {
+    fn spawn_session(self: &Arc<Self>, link: Link, is_forwarded: bool) {
+        let state = self.clone();
+        tokio::spawn(async move {
+            serve_writer(&state.compute, &state.spinner, link, is_forwarded).await;
+        });
+    }
+
+    async fn serve_replica(self: Arc<Self>, mut connection: FramedConnection) {
+        connection.get_mut().move_to_current_runtime().ok();
+        let accept_writer = || {
+            let (writer_end, node_end) = Link::create_pair();
+            self.spawn_session(node_end, true);
+            writer_end
+        };
+        let result = share_connection(connection, Side::Primary(&accept_writer)).await;
+        tracing::debug!(?result, "the connection of a replica's writers ended");
+    }
+
+    /// Connects to the primary whenever a writer needs it. Writers reconnect by themselves.
+    async fn forward_writers(self: Arc<Self>, mut links: mpsc::Receiver<Link>) {
+        while let Some(first_link) = links.recv().await {
+            let epoch = self.compute.get_status().log.epoch;
+            let connection = tokio::select! {
+                connection = self.connect_primary() => connection,
+                () = self.wait_for_next_epoch(epoch) => Err(Error::ReadOnly { primary: None }),
+            };
+            match connection {
+                Ok(connection) => {
+                    let later_links = stream::poll_fn(|context| links.poll_recv(context));
+                    let side = Side::Replica(stream::iter([first_link]).chain(later_links).boxed());
+                    tokio::select! {
+                        result = share_connection(connection, side) => {
+                            tracing::debug!(?result, "the connection to the write lock ended");
+                        }
+                        () = self.wait_for_next_epoch(epoch) => {}
+                    }
+                }
+                Err(error) => {
+                    first_link.close_with_error(error.clone());
+                    while let Ok(link) = links.try_recv() {
+                        link.close_with_error(error.clone());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns once another primary has started, or this compute has stopped. A primary that is paused
+    /// or cut off closes no connection.
+    async fn wait_for_next_epoch(&self, epoch: Epoch) {
+        while self.compute.get_status().log.epoch == epoch && !self.compute.is_stopped() {
+            sleep(EPOCH_CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn connect_primary(&self) -> Result<FramedConnection> {
+        // A node of a lost history must not write to its successor. Its writers attach again.
+        self.compute.check_ready().map_err(|error| Error::Unavailable(error.to_string()))?;
+        let Some(writer) = self.compute.get_status().log.writer else {
+            return Err(Error::Unavailable("the cluster has no primary".into()));
+        };
+        if writer.name == self.compute.config().identity.name {
+            return Err(Error::Unavailable(format!("{} is changing its role", writer.name)));
+        }
+        let computes = self.membership.list_computes();
+        let is_node = |name: &String| writer.address.is_some() && *name == writer.name;
+        let Some(node) = computes.iter().find(|node| is_node(&node.name)) else {
+            return Err(Error::Unavailable(format!(
+                "the last primary, {}, is embedded in a process or is not a known node",
+                writer.name
+            )));
+        };
+        let service_id = FramedServiceId::WriteLock;
+        let connect = self.transport.connect_framed(&node.admin_address, self.identity, service_id);
+        let result = timeout(CONNECT_TIMEOUT, connect).await;
+        let result =
+            result.unwrap_or_else(|elapsed| Err(describe_connection_error(elapsed.into())));
+        result.map_err(|error| {
+            Error::Unavailable(format!("cannot reach the primary {}: {error}", writer.name))
+        })
+    }
+}
