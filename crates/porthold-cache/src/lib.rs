@@ -57,6 +57,7 @@ pub use frames::PageGuard;
 pub use hot_set::{CacheStatus, HotSet};
 #[doc(hidden)]
 pub use memory::{PrefaultedArray, prefetch_line};
+pub use peek::FetchEstimate;
 pub use read::PendingRead;
 pub use read_options::{ReadOptions, Slice};
 pub use read_source::ReadSource;

@@ -4,18 +4,36 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Lsn, PageId, PageImage, Priority};
+use tokio::time::Instant;
 
 use crate::cache::Cache;
 use crate::frames::{FrameReader, NullRecorder};
 
+/// What a miss would now cost without a copy source.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FetchEstimate {
+    /// The average latency of recent fetches, and the wait in the services' queues.
+    pub expected_time: Duration,
+    /// How long the slowest of some fetches in flight has taken. It shows an overload before any reply does.
+    pub pending_time: Duration,
+    /// Whether fetches queue or are late, so that a further one would delay others.
+    pub is_congested: bool,
+}
+
 impl Cache {
-    /// Returns how long a miss of `page` would now take without a copy source: the average latency of
-    /// recent fetches, and the wait in the services' queues. It takes the cache's lock.
-    pub fn estimate_fetch_time(&self, page: PageId, priority: Priority) -> Duration {
+    /// Estimates a fetch of `page` with `priority`. It takes the cache's lock.
+    pub fn estimate_fetch(&self, page: PageId, priority: Priority) -> FetchEstimate {
         let sources = &self.0.context.sources;
         let image_wait = sources.find_images(page).estimate_wait(priority);
-        let records_wait = sources.get_records().estimate_wait(priority);
-        self.0.state.lock().loads.congestion.get_fetch_latency() + image_wait.max(records_wait)
+        let wait = image_wait.max(sources.get_records().estimate_wait(priority));
+        let now = Instant::now();
+        let loads = &self.0.state.lock().loads;
+        let pending_time = loads.sample_pending_time(priority, now);
+        FetchEstimate {
+            expected_time: loads.congestion.get_fetch_latency() + wait,
+            pending_time,
+            is_congested: !wait.is_zero() || loads.congestion.are_fetches_late(pending_time),
+        }
     }
 
     /// Returns whether a read of `page` at the readable LSN `lsn` would take the hit path. It copies

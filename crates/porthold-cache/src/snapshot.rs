@@ -257,7 +257,11 @@ impl<'a> Snapshot<'a> {
         let frames = &context.frames;
         let capacity = u64::from(frames.get_frame_limit());
         let is_hit = |page| frames.is_hit(page);
-        let refresh_page = |page| frames.get_reader().read(page, self.lsn, 0, &mut []).is_some();
+        // A page that a peer keeps is loaded by that peer, which finds the same extents dense.
+        let refresh_page = |page| {
+            frames.get_reader().read(page, self.lsn, 0, &mut []).is_some()
+                || context.copy_sources.keeps_page(page)
+        };
         let is_overloaded = || state.lock().loads.congestion.are_fetches_late(Duration::ZERO);
         let scan_pages;
         let mut extent_pages = Vec::new();

@@ -15,6 +15,7 @@ use crate::hit_rate::is_sampled;
 use crate::link::{Link, LinkContext, run_link};
 use crate::network::{PeerNetwork, WorkerSet};
 use crate::read_queue::Read;
+use crate::shared_timer::SharedTimer;
 
 /// The name of the source that asks a page's owner, which fetches the page if it misses.
 pub const OWNER_SOURCE_NAME: &str = "peer";
@@ -38,7 +39,18 @@ struct Lane {
     runtime: Handle,
     /// By the peer's index.
     links: RwLock<Vec<Arc<Link>>>,
+    timer: Arc<SharedTimer>,
     tasks: Mutex<JoinSet<()>>,
+}
+
+impl Lane {
+    fn new(runtime: Handle) -> Self {
+        let timer = Arc::<SharedTimer>::default();
+        let running_timer = timer.clone();
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(async move { match running_timer.run().await {} }, &runtime);
+        Self { runtime, links: RwLock::default(), timer, tasks: tasks.into() }
+    }
 }
 
 impl PeerClient {
@@ -49,11 +61,9 @@ impl PeerClient {
         log: Arc<dyn LogService>,
         workers: WorkerSet,
     ) -> Arc<Self> {
-        let create_lane =
-            |runtime| Lane { runtime, links: RwLock::default(), tasks: Mutex::default() };
         Arc::new(Self {
             context: Arc::new(LinkContext::new(network, log)),
-            lanes: workers.runtimes.into_iter().map(create_lane).collect(),
+            lanes: workers.runtimes.into_iter().map(Lane::new).collect(),
             get_worker_index: workers.get_current_index,
         })
     }
@@ -99,7 +109,7 @@ impl PeerClient {
             let mut links = lane.links.write();
             for index in links.len()..=peer_index {
                 let link = Arc::new(Link::new());
-                let task = run_link(link.clone(), self.context.clone(), index);
+                let task = run_link(link.clone(), self.context.clone(), lane.timer.clone(), index);
                 lane.tasks.lock().spawn_on(task, &lane.runtime);
                 links.push(link);
             }

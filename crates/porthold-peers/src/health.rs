@@ -16,6 +16,10 @@ const PROBE_WEIGHT: f64 = 1.0 / 4.0;
 const MAX_RELATIVE_LATENCY: f64 = 2.0;
 /// A distant peer is used again once its round trip is under this share of a fetch.
 const NEAR_RELATIVE_LATENCY: f64 = 0.8;
+/// A peer that waits for a CPU at times is not distant. So one is only if this many round trips in a row have
+/// each taken at least this share of a fetch.
+const DISTANT_RUN_LENGTH: u32 = 32;
+const FAST_RELATIVE_LATENCY: f64 = 0.25;
 const MAX_FAILURE_RATE: f64 = 0.5;
 
 /// Which reads a link takes.
@@ -60,9 +64,14 @@ pub(crate) struct Health {
     relative_latency: f64,
     /// The moving average of the share of reads that were refused, abandoned or of another history.
     failure_rate: f64,
+    /// The round trips since the last that was fast.
+    slow_run_length: u32,
     is_distant: bool,
     /// Set from a missed acknowledgement to the next frame from the peer.
     pub is_silent: bool,
+    /// Set from a fetch of the peer that was late to the next page that it has fetched. Only its hits are
+    /// then waited for.
+    pub is_stuck: bool,
     pub rarely_hits: bool,
     probe_interval: Duration,
     probed_at: Instant,
@@ -73,7 +82,9 @@ impl Health {
         Self {
             relative_latency: 0.0,
             failure_rate: 0.0,
+            slow_run_length: 0,
             is_distant: false,
+            is_stuck: false,
             is_silent: false,
             rarely_hits: false,
             probe_interval: MIN_PROBE_INTERVAL,
@@ -104,7 +115,10 @@ impl Health {
         let weight = if is_probe { PROBE_WEIGHT } else { SAMPLE_WEIGHT };
         self.relative_latency += weight * (ratio - self.relative_latency);
         let limit = if self.is_distant { NEAR_RELATIVE_LATENCY } else { 1.0 };
-        self.is_distant = self.relative_latency >= limit;
+        let is_fast = ratio < FAST_RELATIVE_LATENCY;
+        self.slow_run_length = if is_fast { 0 } else { self.slow_run_length.saturating_add(1) };
+        self.is_distant =
+            self.relative_latency >= limit && self.slow_run_length >= DISTANT_RUN_LENGTH;
         if is_probe {
             // Only further reads can show whether they still fail.
             self.failure_rate -= PROBE_WEIGHT * self.failure_rate;

@@ -11,15 +11,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
-use porthold_cache::{Cache, PageCopy};
+use porthold_cache::{Cache, FetchEstimate, PageCopy};
 use porthold_core::{Error, LogPosition, LogService, Lsn, PageId, Priority, Result};
 use porthold_protocol::peer_reads::{PeerOutcome, PeerReply, PeerReplyHeader};
 use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::health::{Availability, AvailabilityCounts, Health};
+use crate::hedge_delay::{HedgeDelay, MIN_HEDGE_DELAY};
 use crate::network::{PeerConnection, PeerNetwork};
-use crate::read_queue::{MIN_HEDGE_DELAY, Read, ReadQueue};
+use crate::read_queue::{Expiry, Read, ReadQueue, WaitLimits};
+use crate::shared_timer::SharedTimer;
 
 /// A connection is closed once it has had no read for this long.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -27,8 +29,10 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
-/// How long a link reuses an estimate of a fetch's time, which takes the cache's lock.
-const ESTIMATE_LIFETIME: Duration = Duration::from_millis(10);
+/// How long a link reuses an estimate of a fetch to judge its peer, since making one takes the cache's lock.
+const ESTIMATE_LIFETIME: Duration = Duration::from_millis(50);
+/// A check that is this late shows a pause of this thread, or of its whole machine.
+const MAX_CHECK_LATENESS: Duration = Duration::from_millis(4);
 
 /// What the links of one client share.
 pub(crate) struct LinkContext {
@@ -37,6 +41,7 @@ pub(crate) struct LinkContext {
     /// Weak, because the cache keeps its sources.
     pub cache: OnceLock<Weak<Cache>>,
     pub availability_counts: AvailabilityCounts,
+    pub hedge_delay: HedgeDelay,
     pub counters: Counters,
 }
 
@@ -56,13 +61,20 @@ impl LinkContext {
             log,
             cache: OnceLock::new(),
             availability_counts: AvailabilityCounts::default(),
+            hedge_delay: HedgeDelay::new(),
             counters: Counters::default(),
         }
     }
 
-    fn estimate_fetch_time(&self, page: PageId, priority: Priority) -> Duration {
+    fn estimate_fetch(&self, page: PageId, priority: Priority) -> FetchEstimate {
         let cache = self.cache.get().and_then(Weak::upgrade);
-        cache.map_or(MIN_HEDGE_DELAY, |cache| cache.estimate_fetch_time(page, priority))
+        cache.map(|cache| cache.estimate_fetch(page, priority)).unwrap_or_default()
+    }
+
+    fn compute_wait_limits(&self, page: PageId, priority: Priority) -> WaitLimits {
+        let estimate = self.estimate_fetch(page, priority);
+        let hedge_delay = self.hedge_delay.compute_delay(priority, estimate);
+        WaitLimits { hedge_delay, is_congested: estimate.is_congested }
     }
 }
 
@@ -112,7 +124,12 @@ impl Link {
 }
 
 /// Connects whenever `link` has a read. After a failure, the link is bypassed for a growing delay.
-pub(crate) async fn run_link(link: Arc<Link>, context: Arc<LinkContext>, peer_index: usize) {
+pub(crate) async fn run_link(
+    link: Arc<Link>,
+    context: Arc<LinkContext>,
+    timer: Arc<SharedTimer>,
+    peer_index: usize,
+) {
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     loop {
         poll_fn(|context| {
@@ -121,8 +138,8 @@ pub(crate) async fn run_link(link: Arc<Link>, context: Arc<LinkContext>, peer_in
             if arrivals.reads.is_empty() { Poll::Pending } else { Poll::Ready(()) }
         })
         .await;
-        let mut driver = Driver::new(&link, &context);
-        let result = driver.run_connection(peer_index).await;
+        let mut driver = Driver::new(&link, &context, &timer, peer_index);
+        let result = driver.run_connection().await;
         driver.count_availability(None);
         let Err(error) = result else {
             link.set_availability(Availability::AllPages);
@@ -168,50 +185,61 @@ fn describe_silence() -> Error {
 struct Driver<'a> {
     link: &'a Link,
     context: &'a LinkContext,
+    timer: &'a SharedTimer,
+    peer_index: usize,
     queue: ReadQueue,
     health: Health,
     /// As what the connection is counted in the context.
     counted_availability: Option<Availability>,
     /// Swapped with the link's arrivals, so that neither allocates.
     arrived_reads: Vec<Read>,
-    /// Expires at or before the first deadline of a read. It is dropped with the last read, because it
-    /// would wake the thread for nothing.
-    read_timer: Pin<Box<Option<Sleep>>>,
+    /// At or before the first deadline of a read.
+    check_at: Option<Instant>,
+    /// The value of `check_at` that `timer` has.
+    timer_deadline: Option<Instant>,
     /// Expires at or before the next probe and the connection's timeouts.
     connection_timer: Pin<Box<Sleep>>,
     last_read_at: Instant,
     last_page: PageId,
-    /// An estimate of a fetch's time, and when it was made.
-    fetch_time: Option<(Duration, Instant)>,
+    /// With the time at which it was made.
+    fetch_estimate: Option<(FetchEstimate, Instant)>,
     has_received_image: bool,
 }
 
 impl<'a> Driver<'a> {
-    fn new(link: &'a Link, context: &'a LinkContext) -> Self {
+    fn new(
+        link: &'a Link,
+        context: &'a LinkContext,
+        timer: &'a SharedTimer,
+        peer_index: usize,
+    ) -> Self {
         let now = Instant::now();
         Self {
             link,
             context,
+            timer,
+            peer_index,
             queue: ReadQueue::default(),
             health: Health::new(now),
             counted_availability: None,
             arrived_reads: Vec::new(),
-            read_timer: Box::pin(None),
+            check_at: None,
+            timer_deadline: None,
             connection_timer: Box::pin(sleep_until(now + SILENCE_TIMEOUT)),
             last_read_at: now,
             last_page: PageId(0),
-            fetch_time: None,
+            fetch_estimate: None,
             has_received_image: false,
         }
     }
 
     /// Opens a connection, and uses it until it is idle or fails.
-    async fn run_connection(&mut self, peer_index: usize) -> Result<()> {
-        let opening = timeout(SILENCE_TIMEOUT, self.context.network.connect_peer(peer_index));
+    async fn run_connection(&mut self) -> Result<()> {
+        let opening = timeout(SILENCE_TIMEOUT, self.context.network.connect_peer(self.peer_index));
         let mut opening = std::pin::pin!(opening);
         let connection = poll_fn(|context| {
             self.receive_reads(context);
-            _ = self.expire_reads(context);
+            self.expire_reads(context, Instant::now());
             opening.as_mut().poll(context)
         });
         let mut connection = connection.await.map_err(|_| describe_silence())??;
@@ -232,10 +260,7 @@ impl<'a> Driver<'a> {
         while connection.poll_flush(context)?.is_ready() && self.queue.has_unsent_reads() {
             self.queue.encode_frame(Instant::now(), connection.get_output());
         }
-        if self.expire_reads(context) {
-            self.queue.encode_frame(Instant::now(), connection.get_output());
-            _ = connection.poll_flush(context)?;
-        }
+        self.expire_reads(context, Instant::now());
         loop {
             let now = Instant::now();
             let mut next_check = now + SILENCE_TIMEOUT;
@@ -274,8 +299,8 @@ impl<'a> Driver<'a> {
         self.last_page = last_read.request.page;
         self.last_read_at = Instant::now();
         let check_at = self.last_read_at + MIN_HEDGE_DELAY;
-        if (*self.read_timer).as_ref().is_none_or(|timer| timer.deadline() > check_at) {
-            self.read_timer.set(Some(sleep_until(check_at)));
+        if self.queue.is_empty() || self.check_at.is_none_or(|time| time > check_at) {
+            self.check_at = Some(check_at);
         }
         let mut reads = self.arrived_reads.drain(..);
         while !self.queue.is_full()
@@ -286,40 +311,42 @@ impl<'a> Driver<'a> {
         complete_reads(reads.map(|read| (read, Err(Error::Overloaded { retry_after_ms: 0 }))));
     }
 
-    /// Abandons the reads whose time has passed, and publishes the link's availability. Returns whether
-    /// the others need a probe.
-    fn expire_reads(&mut self, context: &mut Context<'_>) -> bool {
+    /// Abandons the reads whose time has passed, and publishes the link's availability.
+    fn expire_reads(&mut self, context: &Context<'_>, now: Instant) {
+        let mut expiry = Expiry::default();
         if self.queue.is_empty() {
-            self.read_timer.set(None);
-        }
-        let mut expired_reads = Vec::new();
-        let mut is_probe_due = false;
-        while let Some(timer) = self.read_timer.as_mut().as_pin_mut()
-            && timer.poll(context).is_ready()
-        {
-            // The reads of one priority have about the same estimate.
-            let mut estimates = [None; 3];
-            let mut expiry = self.queue.take_expired_reads(Instant::now(), |request| {
-                let estimate = || self.context.estimate_fetch_time(request.page, request.priority);
-                *estimates[request.priority as usize].get_or_insert_with(estimate)
-            });
-            if expiry.is_peer_silent {
-                self.health.is_silent = true;
-            } else {
-                expiry.reads.iter().for_each(|_| self.health.record_read(true));
+            self.check_at = None;
+        } else if let Some(check_at) = self.check_at.filter(|&check_at| check_at <= now) {
+            if now > check_at + MAX_CHECK_LATENESS {
+                self.queue.restart_waits(now);
             }
-            self.read_timer.set(expiry.next_check.map(sleep_until));
-            is_probe_due |= expiry.is_probe_due;
-            expired_reads.append(&mut expiry.reads);
+            expiry = self.take_expired_reads(now);
+            self.check_at = expiry.next_check;
+        }
+        if self.timer_deadline != self.check_at {
+            self.timer_deadline = self.check_at;
+            self.timer.set_deadline(self.peer_index, self.check_at, context.waker());
         }
         let availability = self.health.get_availability();
         self.link.set_availability(availability);
         self.count_availability(Some(availability));
-        complete_reads(expired_reads.into_iter().map(|read| {
+        complete_reads(expiry.missed_reads.into_iter().map(|read| (read, Ok(None))));
+        complete_reads(expiry.late_reads.into_iter().map(|read| {
             let need_lsn = read.request.not_modified_since;
             (read, Err(Error::Timeout { waiting_on: "peer".into(), need_lsn, have_lsn: Lsn(0) }))
         }));
-        is_probe_due
+    }
+
+    fn take_expired_reads(&mut self, now: Instant) -> Expiry {
+        // The reads of one priority have about the same limits.
+        let mut limits = [None; 3];
+        let expiry = self.queue.take_expired_reads(now, self.health.is_stuck, |request| {
+            let compute = || self.context.compute_wait_limits(request.page, request.priority);
+            *limits[request.priority as usize].get_or_insert_with(compute)
+        });
+        self.health.is_silent |= expiry.is_peer_silent;
+        self.health.is_stuck |= expiry.is_peer_stuck;
+        expiry
     }
 
     fn count_availability(&mut self, availability: Option<Availability>) {
@@ -330,21 +357,31 @@ impl<'a> Driver<'a> {
     /// An error ends the connection.
     fn handle_frame(&mut self, mut frame: Bytes) -> Result<()> {
         let header = PeerReplyHeader::decode(&mut frame)?;
-        self.health.is_silent = false;
+        let now = Instant::now();
+        let estimate = self.get_fetch_estimate(now);
+        let was_silent = std::mem::take(&mut self.health.is_silent);
+        let was_stuck = self.health.is_stuck;
         self.health.rarely_hits = header.rarely_hits;
         if header.is_acknowledgement {
-            let now = Instant::now();
             let describe_excess = || Error::Corrupt("a peer acknowledged no frame".into());
             let sent_frame = self.queue.acknowledge_frame(now).ok_or_else(describe_excess)?;
-            let fetch_time = self.get_fetch_time(now);
-            self.health.record_round_trip(
-                now - sent_frame.sent_at,
-                fetch_time,
-                sent_frame.is_probe,
-            );
+            let round_trip = now - sent_frame.sent_at;
+            self.health.record_round_trip(round_trip, estimate.expected_time, sent_frame.is_probe);
         }
         let mut results = SmallVec::<[_; 8]>::new();
-        let result = self.decode_replies(frame, &mut results);
+        let result = self.decode_replies(frame, header, &mut results);
+        // While the page service is congested, it would refuse the reads that the peer refuses.
+        for (_, result) in results.iter().filter(|_| !estimate.is_congested) {
+            self.health.record_read(result.is_err());
+        }
+        if was_silent || (was_stuck && !self.health.is_stuck) {
+            self.context.hedge_delay.record_late_answer(self.peer_index);
+        } else {
+            self.context.hedge_delay.record_timely_answer();
+        }
+        if self.health.is_stuck {
+            self.check_at = Some(now);
+        }
         complete_reads(results.into_iter());
         result
     }
@@ -352,12 +389,16 @@ impl<'a> Driver<'a> {
     fn decode_replies(
         &mut self,
         mut frame: Bytes,
+        header: PeerReplyHeader,
         results: &mut impl Extend<(Read, Result<Option<PageCopy>>)>,
     ) -> Result<()> {
         // The cache uses no image above its own LSN, and the lineage describes every LSN up to that.
         let lineage = self.context.log.get_lineage();
         while !frame.is_empty() {
             let PeerReply { id, outcome } = PeerReply::decode(&mut frame)?;
+            if !header.is_acknowledgement && matches!(outcome, PeerOutcome::Image(..)) {
+                self.health.is_stuck = false;
+            }
             let Some(read) = self.queue.take_read(id) else { continue };
             let result = match outcome {
                 // Invariant 12.
@@ -375,15 +416,14 @@ impl<'a> Driver<'a> {
                 PeerOutcome::Absent => Ok(None),
                 PeerOutcome::Refused => Err(Error::Overloaded { retry_after_ms: 0 }),
             };
-            self.health.record_read(result.is_err());
             results.extend([(read, result)]);
         }
         Ok(())
     }
 
-    fn get_fetch_time(&mut self, now: Instant) -> Duration {
-        self.fetch_time.take_if(|(_, estimated_at)| now > *estimated_at + ESTIMATE_LIFETIME);
-        let estimate = || (self.context.estimate_fetch_time(self.last_page, Priority::Demand), now);
-        self.fetch_time.get_or_insert_with(estimate).0
+    fn get_fetch_estimate(&mut self, now: Instant) -> FetchEstimate {
+        self.fetch_estimate.take_if(|(_, estimated_at)| now > *estimated_at + ESTIMATE_LIFETIME);
+        let estimate = || (self.context.estimate_fetch(self.last_page, Priority::Demand), now);
+        self.fetch_estimate.get_or_insert_with(estimate).0
     }
 }

@@ -11,17 +11,11 @@ use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::peer_reads::{MAX_FRAME_MESSAGES, PeerRequest};
 use tokio::time::Instant;
 
-/// The hedge delay is the time of a fetch, and at least this. Most shorter silences are a scheduler's, and end
-/// before a fetch would.
-pub(crate) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
-/// No query waits for a prefetch, so it is not worth a second fetch.
-const MIN_PREFETCH_HEDGE_DELAY: Duration = Duration::from_millis(100);
-/// A peer that has acknowledged a read gets this many hedge delays to fetch the page, which is enough for
-/// almost every fetch. From then on it must answer probes.
+/// A peer that has acknowledged a read gets this many hedge delays to fetch the page: one for the fetch, and
+/// the one that any slow peer may cost.
 const FETCH_HEDGE_DELAYS: u32 = 2;
-/// The longest wait for a peer that answers them. Its fetch is then probably slow because the page service is,
-/// and a second one would add to that load (invariant 14).
-const MAX_HEDGE_DELAYS: u32 = 20;
+/// While a read waits for the congestion of the page service to end, it is checked at this interval.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds the ids from the oldest read in progress to the newest.
 const MAX_LENGTH: usize = 4096;
 
@@ -31,6 +25,8 @@ pub(crate) struct Read {
     pub sink: Arc<dyn Sink<Option<PageCopy>>>,
     pub tag: u64,
     started_at: Instant,
+    /// Whether `started_at` has been moved to the end of a pause of this thread, which happens at most once.
+    is_restarted: bool,
 }
 
 impl Read {
@@ -40,12 +36,7 @@ impl Read {
         sink: Arc<dyn Sink<Option<PageCopy>>>,
         tag: u64,
     ) -> Self {
-        Self { request, may_fetch, sink, tag, started_at: Instant::now() }
-    }
-
-    fn get_hedge_delay(&self, fetch_time: Duration) -> Duration {
-        let is_prefetch = self.request.priority == Priority::Prefetch;
-        fetch_time.max(if is_prefetch { MIN_PREFETCH_HEDGE_DELAY } else { MIN_HEDGE_DELAY })
+        Self { request, may_fetch, sink, tag, started_at: Instant::now(), is_restarted: false }
     }
 }
 
@@ -57,15 +48,28 @@ pub(crate) struct SentFrame {
     end_id: u64,
 }
 
+/// How long the reads of one priority wait.
+#[derive(Clone, Copy)]
+pub(crate) struct WaitLimits {
+    /// For an acknowledgement.
+    pub hedge_delay: Duration,
+    /// Whether the page service is congested. That explains a slow fetch of the peer, and a second fetch would
+    /// add to it (invariant 14), so an acknowledged read then waits until its deadline.
+    pub is_congested: bool,
+}
+
 /// What a check of the deadlines found.
 #[derive(Default)]
 pub(crate) struct Expiry {
-    pub reads: Vec<Read>,
+    /// The reads that were abandoned after a wait.
+    pub late_reads: Vec<Read>,
+    /// The reads that a stuck peer has missed.
+    pub missed_reads: Vec<Read>,
     /// Whether the peer has acknowledged nothing for a hedge delay, although it should have.
     pub is_peer_silent: bool,
-    /// Whether only a probe can show that the peer is still working on the other reads.
-    pub is_probe_due: bool,
-    /// When to check those again.
+    /// Whether a fetch of the peer is late, although the page service is not congested.
+    pub is_peer_stuck: bool,
+    /// When to check the other reads again.
     pub next_check: Option<Instant>,
 }
 
@@ -150,39 +154,46 @@ impl ReadQueue {
         std::mem::take(self).reads.into_iter().flatten().collect()
     }
 
-    /// Removes the reads whose time has passed, given how long `estimate_fetch_time` says that each would
-    /// take without the peer.
+    /// Makes the reads wait anew from `now`, because their peer may have been paused with this thread.
+    pub fn restart_waits(&mut self, now: Instant) {
+        for read in self.reads.iter_mut().flatten().filter(|read| !read.is_restarted) {
+            (read.started_at, read.is_restarted) = (now, true);
+        }
+    }
+
+    /// Removes the reads whose time has passed. No read waits for a fetch of a peer that `is_stuck`.
     pub fn take_expired_reads(
         &mut self,
         now: Instant,
-        mut estimate_fetch_time: impl FnMut(&PageRequest) -> Duration,
+        is_stuck: bool,
+        mut get_limits: impl FnMut(&PageRequest) -> WaitLimits,
     ) -> Expiry {
         let mut expiry = Expiry::default();
-        let oldest_send_time = self.get_oldest_send_time();
         for (id, slot) in (self.first_id..).zip(&mut self.reads) {
             let Some(read) = slot else { continue };
-            let hedge_delay = read.get_hedge_delay(estimate_fetch_time(&read.request));
-            let mut waiting_since = read.started_at;
-            let mut is_probe_due = false;
-            if id < self.first_unacknowledged_id {
-                waiting_since += FETCH_HEDGE_DELAYS * hedge_delay;
-                is_probe_due = oldest_send_time.is_none() && now >= waiting_since;
-                waiting_since = waiting_since.max(oldest_send_time.unwrap_or(now));
-            }
-            // A wide read takes several frames, which the peer acknowledges in turn.
-            waiting_since = waiting_since.max(self.acknowledged_at.unwrap_or(waiting_since));
-            let silence_deadline = waiting_since + hedge_delay;
-            let last_deadline =
-                read.request.deadline.min(read.started_at + MAX_HEDGE_DELAYS * hedge_delay);
-            let deadline = silence_deadline.min(last_deadline);
-            if now >= deadline {
+            let WaitLimits { hedge_delay, is_congested } = get_limits(&read.request);
+            let mut deadline = read.request.deadline;
+            if id >= self.first_unacknowledged_id {
+                // A wide read takes several frames, which the peer acknowledges in turn.
+                let waiting_since = self.acknowledged_at.unwrap_or(read.started_at);
+                let silence_deadline = waiting_since.max(read.started_at) + hedge_delay;
                 expiry.is_peer_silent |= now >= silence_deadline;
-                expiry.reads.extend(slot.take());
-                continue;
+                deadline = deadline.min(silence_deadline);
+            } else if !is_congested {
+                if is_stuck && read.request.priority != Priority::Prefetch {
+                    expiry.missed_reads.extend(slot.take());
+                    continue;
+                }
+                let fetch_deadline = read.started_at + FETCH_HEDGE_DELAYS * hedge_delay;
+                expiry.is_peer_stuck |= now >= fetch_deadline;
+                deadline = deadline.min(fetch_deadline);
             }
-            expiry.is_probe_due |= is_probe_due;
-            let check_at = if waiting_since > now { waiting_since.min(deadline) } else { deadline };
-            expiry.next_check = Some(check_at.min(expiry.next_check.unwrap_or(check_at)));
+            if now >= deadline {
+                expiry.late_reads.extend(slot.take());
+            } else {
+                let next_check = expiry.next_check.unwrap_or(now + MAX_CHECK_INTERVAL);
+                expiry.next_check = Some(next_check.min(deadline));
+            }
         }
         self.drop_ended_reads();
         expiry

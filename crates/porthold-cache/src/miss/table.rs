@@ -6,10 +6,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use porthold_core::metrics::Registry;
-use porthold_core::{Lsn, PageId, Result, prefetch_line, prefetch_line_for_write, prefetch_value};
+use porthold_core::{
+    Lsn, PageId, Priority, Result, prefetch_line, prefetch_line_for_write, prefetch_value,
+};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -129,6 +132,23 @@ impl LoadTable {
         let &(_, tag) = self.buckets[select_bucket(page)].iter().find(|it| it.0 == page)?;
         let (slab_index, key) = locate_entry(tag);
         Some(&self.slabs[slab_index][key])
+    }
+
+    /// Returns the longest time that one of a few loads, of `priority` or a higher one, has waited for the
+    /// services. Loads that wait for the page service to catch up are left out.
+    pub(crate) fn sample_pending_time(&self, priority: Priority, now: Instant) -> Duration {
+        const SAMPLE_LENGTH: usize = 32;
+        let entries = self
+            .slabs
+            .iter()
+            .flat_map(|slab| slab.iter())
+            .map(|(_, entry)| entry)
+            .take(SAMPLE_LENGTH);
+        entries
+            .filter(|entry| !entry.is_waiting && entry.load.plan.options.priority <= priority)
+            .map(|entry| entry.subtract_copy_time(now - entry.started_at))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Runs `change` on a load that is still in progress. Meanwhile `limits` leaves that load out.

@@ -54,7 +54,7 @@ impl ExtentDetector {
 
     /// Records one read that missed `pages` and is not part of a scan. If its extent is dense, returns
     /// the extent's other pages that are not resident, unless the page service `is_overloaded`.
-    /// `refresh_page` returns whether a page is resident and marks it as read, so that the extent's
+    /// `refresh_page` returns whether a page needs no load and marks it as read, so that the extent's
     /// pages are next evicted together.
     pub(crate) fn observe_miss(
         &mut self,

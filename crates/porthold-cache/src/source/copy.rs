@@ -44,7 +44,7 @@ pub trait CopySource: Source<PageRequest, Option<PageCopy>> {
     fn may_contain(&self, page: PageId) -> bool;
 
     /// Returns whether this source keeps `page` for as long as it is in use. The cache then evicts its own
-    /// copy much sooner than other pages. It is called under the cache's lock, so it must not block or call
+    /// copy much sooner than other pages, and does not load it with a dense extent. It is called under the cache's lock, so it must not block or call
     /// the cache. A wrong value costs time, not correctness.
     fn keeps_page(&self, _page: PageId) -> bool {
         false

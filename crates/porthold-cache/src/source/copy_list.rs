@@ -121,6 +121,11 @@ impl CopySourceList {
         candidates
     }
 
+    /// Returns whether any source keeps `page`.
+    pub(crate) fn keeps_page(&self, page: PageId) -> bool {
+        self.0.iter().any(|listed| listed.source.keeps_page(page))
+    }
+
     /// Returns the filter of the pages that a source keeps, unless there is no source.
     pub(crate) fn create_copy_filter(&self) -> Option<CopyFilter> {
         if self.is_empty() {

@@ -50,3 +50,19 @@ async fn owner_that_rarely_hits_gets_only_a_sample_until_the_reads_repeat() {
     }
     assert_eq!(read_count, FRAME_COUNT / 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn near_owner_that_often_waits_for_a_cpu_is_not_bypassed() {
+    let fleet = Fleet::new();
+    let owner = fleet.start_owner(0).await;
+    let reader = fleet.start_reader(1).await;
+    join_all((0..500).map(|page| owner.check_read(page))).await;
+
+    for page in 0..500 {
+        let delay = if page % 8 == 0 { Duration::ZERO } else { FETCH_DELAY + TIMER_RESOLUTION };
+        owner.set_conditions(Conditions { delay, is_stalled: false });
+        reader.check_read(page).await;
+    }
+
+    assert_eq!(reader.count_fetches(), 0);
+}

@@ -59,7 +59,7 @@ async fn paused_owner_costs_one_read_one_hedge_delay_and_is_used_once_it_resumes
 }
 
 #[tokio::test(start_paused = true)]
-async fn owner_that_pauses_during_its_fetch_is_abandoned_after_one_unanswered_probe() {
+async fn owner_that_pauses_during_its_fetch_costs_one_hedge_delay_more_than_a_slow_fetch() {
     let fleet = Fleet::new();
     let owner = fleet.start_owner(0).await;
     let reader = fleet.start_reader(1).await;
@@ -70,21 +70,23 @@ async fn owner_that_pauses_during_its_fetch_is_abandoned_after_one_unanswered_pr
 
     let (duration, ()) = tokio::join!(reader.check_read(7), pause_owner);
 
-    assert_eq!(duration, 3 * HEDGE_DELAY + FETCH_DELAY);
+    assert_eq!(duration, 2 * HEDGE_DELAY + FETCH_DELAY);
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_fetch_of_a_responsive_owner_is_not_repeated_but_an_endless_one_is() {
+async fn fetches_are_not_repeated_while_the_page_service_is_slow_for_every_replica() {
+    const SLOW_FETCH_DELAY: Duration = Duration::from_millis(150);
     let fleet = Fleet::new();
-    let owner = fleet.start_owner(0).await;
-    let reader = fleet.start_reader(1).await;
+    let replicas = fleet.start_replicas(2).await;
+    replicas[0].check_read(0).await;
+    for replica in &replicas {
+        replica.pages.gates().requests.set_delay(SLOW_FETCH_DELAY);
+    }
 
-    owner.pages.gates().requests.set_delay(20 * FETCH_DELAY);
-    assert_eq!(reader.check_read(7).await, 20 * FETCH_DELAY);
-    assert_eq!(reader.count_fetches(), 0);
+    let durations = join_all((1..100).map(|index| replicas[0].check_read(index * 7919))).await;
 
-    owner.pages.gates().requests.hold_all();
-    assert_eq!(reader.check_read(8).await, 20 * HEDGE_DELAY + FETCH_DELAY);
+    assert_eq!(durations, [SLOW_FETCH_DELAY; 99]);
+    assert_eq!(replicas[0].count_fetches() + replicas[1].count_fetches(), 100);
 }
 
 #[tokio::test(start_paused = true)]
@@ -100,18 +102,67 @@ async fn owner_that_is_cut_off_from_the_page_service_answers_from_memory() {
     assert_eq!(reader.check_read(8).await, FETCH_DELAY);
 }
 
-/// A known issue: see `journal/leads/tester-fleet.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reader keeps waiting for the owner")]
 async fn owner_that_has_not_yet_detected_a_partition_delays_only_one_read() {
     let fleet = Fleet::new();
     let owner = fleet.start_owner(0).await;
     let reader = fleet.start_reader(1).await;
+    owner.check_read(1000).await;
     owner.pages.gates().requests.hold_all();
 
-    let slow_count = reader.count_slow_reads(0..5).await;
+    assert_eq!(reader.check_read(7).await, 2 * HEDGE_DELAY + FETCH_DELAY);
+    assert_eq!(reader.count_slow_reads((1..100).map(|index| index * 7919)).await, 0);
+    assert_eq!(reader.check_read(1000).await, Duration::ZERO);
 
-    assert!(slow_count <= 1, "the reader keeps waiting for the owner: slow_count={slow_count}");
+    owner.pages.gates().requests.open();
+    sleep(2 * FETCH_DELAY).await;
+    let fetch_count = reader.count_fetches();
+    reader.check_read(2000).await;
+    assert_eq!(reader.count_fetches(), fetch_count);
+}
+
+/// Reads 3,000 pages through replica 0 of three. At every tenth, `slow_indexes` answer 8 ms late.
+/// Returns how many reads were abandoned, and then what a paused owner costs a read.
+async fn read_from_intermittently_slow_owners(slow_indexes: &[usize]) -> (u64, Duration) {
+    let replicas = Fleet::new().start_replicas(3).await;
+    for index in 0..3000 {
+        let delay = Duration::from_millis(if index % 10 == 0 { 8 } else { 0 });
+        for &slow_index in slow_indexes {
+            replicas[slow_index].set_conditions(Conditions { delay, is_stalled: false });
+        }
+        replicas[0].check_read(index * 7919).await;
+    }
+    let abandoned_count = replicas[0].count_outcome("timeout");
+    replicas[1].set_conditions(STALLED);
+    (abandoned_count, replicas[0].check_read(1).await - FETCH_DELAY)
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedge_delay_grows_if_several_owners_are_often_late_but_not_for_one() {
+    let (abandoned_count, hedge_delay) = read_from_intermittently_slow_owners(&[1, 2]).await;
+    assert!(abandoned_count <= 40, "abandoned_count={abandoned_count}");
+    assert!(hedge_delay <= 3 * HEDGE_DELAY, "hedge_delay={hedge_delay:?}");
+
+    assert_eq!(read_from_intermittently_slow_owners(&[1]).await, (100, HEDGE_DELAY));
+}
+
+#[tokio::test(start_paused = true)]
+async fn pause_of_the_whole_machine_abandons_no_read() {
+    let fleet = Fleet::new();
+    let owner = fleet.start_owner(0).await;
+    let reader = fleet.start_reader(1).await;
+    reader.check_read(0).await;
+    owner.set_conditions(STALLED);
+    let pause_machine = async {
+        sleep(TIMER_RESOLUTION).await;
+        tokio::time::advance(Duration::from_millis(100)).await;
+        sleep(TIMER_RESOLUTION).await;
+        owner.set_conditions(Conditions::default());
+    };
+
+    tokio::join!(reader.check_read(7), pause_machine);
+
+    assert_eq!(reader.count_fetches(), 0);
 }
 
 #[tokio::test(start_paused = true)]

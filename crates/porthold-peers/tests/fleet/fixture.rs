@@ -143,6 +143,7 @@ impl PeerConnection for Socket {
 /// One history of the database, and the replicas of every history.
 pub struct Fleet {
     pub log: MemoryLog,
+    pub has_readahead: bool,
     pages: MemoryPages,
     ports: Ports,
 }
@@ -151,14 +152,24 @@ impl Fleet {
     pub fn new() -> Self {
         let log = MemoryLog::default();
         log.commit_writes(&[(0, 0, b"first")]);
-        Self { pages: MemoryPages::new(&log, Some(1)), log, ports: Ports::default() }
+        Self {
+            pages: MemoryPages::new(&log, Some(1)),
+            log,
+            has_readahead: false,
+            ports: Ports::default(),
+        }
     }
 
     /// Returns a history with the same LSNs but other epoch ids, whose replicas can reach this one's.
     pub fn create_other_history(&self) -> Self {
         let log = MemoryLog::new(LogOptions { seed: 1, ..LogOptions::default() });
         log.commit_writes(&[(0, 0, b"first")]);
-        Self { pages: MemoryPages::new(&log, Some(1)), log, ports: self.ports.clone() }
+        Self {
+            pages: MemoryPages::new(&log, Some(1)),
+            log,
+            has_readahead: false,
+            ports: self.ports.clone(),
+        }
     }
 
     /// Starts the replica of `index`, which owns every page.
@@ -171,7 +182,7 @@ impl Fleet {
         let mut config = ComputeConfig::new(&format!("replica-{index}"), u64::MAX >> 16);
         config.cache.capacity_bytes = FRAME_COUNT * PAGE_SIZE as u64;
         config.cache.log_memory_bytes = 1 << 20;
-        config.cache.readahead = false;
+        config.cache.readahead = self.has_readahead;
         config.copy_sources = client.create_sources().into();
         let compute = Compute::start(config, log, Arc::new(pages.clone())).unwrap();
         let port = Arc::new(Port {

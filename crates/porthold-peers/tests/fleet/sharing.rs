@@ -107,3 +107,19 @@ async fn owners_other_tasks_run_while_many_peers_read_at_once() {
 
     assert!(max_turn_count <= 4 * PAGE_COUNT, "max_turn_count={max_turn_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn replica_loads_only_its_own_pages_of_a_dense_extent() {
+    let mut fleet = Fleet::new();
+    fleet.has_readahead = true;
+    let replicas = fleet.start_replicas(4).await;
+
+    for index in 0..16 {
+        replicas[0].check_read(index * 211 % 512).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+
+    let cache = replicas[0].compute.cache();
+    assert!((0..512).step_by(4).all(|page| cache.is_resident(PageId(page))));
+    assert_eq!(replicas[0].get_metric("peer_reads_total"), 12);
+}
