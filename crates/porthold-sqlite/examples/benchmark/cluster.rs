@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use porthold_cluster::{Cluster, Fault, FaultAction, Filler, RunningCluster, StartOptions};
 use porthold_config::{ClusterConfig, ClusterSpec, DelayRange, Role};
 use rusqlite::Connection;
@@ -14,6 +14,8 @@ use rusqlite::Connection;
 /// A worker for each compute's connection. With the default of 2, the primary's fetches queue behind
 /// a replica's scan.
 const PAGE_THREAD_COUNT: usize = 4;
+/// Holds the largest database that the arguments allow.
+const NODE_CACHE_SIZE: bytesize::ByteSize = bytesize::ByteSize::gib(2);
 
 /// Three log nodes and two page nodes that add 1 to 5 ms to each fetch.
 pub struct BenchmarkCluster {
@@ -28,9 +30,23 @@ pub struct BenchmarkCluster {
 impl BenchmarkCluster {
     /// Imports the database that `create_file` writes at the path that it is given.
     pub fn start(create_file: impl FnOnce(&Path) -> Result<()>) -> Result<Self> {
+        let spec = ClusterSpec { has_primary: false, replica_count: 0, ..Default::default() };
+        Self::start_with_spec(spec, create_file)
+    }
+
+    /// Like [`Self::start`], with the compute nodes `primary` and `replica-0`.
+    pub fn start_with_computes(create_file: impl FnOnce(&Path) -> Result<()>) -> Result<Self> {
+        let mut spec = ClusterSpec { replica_count: 1, ..Default::default() };
+        spec.settings.cache_size = NODE_CACHE_SIZE;
+        Self::start_with_spec(spec, create_file)
+    }
+
+    fn start_with_spec(
+        mut spec: ClusterSpec,
+        create_file: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<Self> {
         let executable = std::env::current_exe()?.with_file_name("../porthold");
         ensure!(executable.exists(), "{} is not built", executable.display());
-        let mut spec = ClusterSpec { has_primary: false, replica_count: 0, ..Default::default() };
         spec.injection.fetch_delay = DelayRange(Duration::from_millis(1), Duration::from_millis(5));
         let directory = tempfile::tempdir()?;
         let mut cluster = Cluster::create_local(directory.path().join("cluster"), &spec)?;
@@ -48,7 +64,9 @@ impl BenchmarkCluster {
         let started = Self { _running: running, cluster, runtime, directory, source_path };
 
         let started_at = Instant::now();
-        let connection = Connection::open(started.get_uri("role=primary"))?;
+        let parameters =
+            if spec.has_primary { "node=primary&role=primary" } else { "role=primary" };
+        let connection = Connection::open(started.get_uri(parameters))?;
         connection.query_row(
             "SELECT porthold_import(?)",
             [started.source_path.to_str()],
@@ -68,6 +86,22 @@ impl BenchmarkCluster {
             "file:bank?vfs=porthold&cluster={}&{parameters}",
             self.cluster.cluster_file().display()
         )
+    }
+
+    /// Returns the URI of `role` through `node` or, without a node, the local file's path.
+    pub fn get_location(&self, node: Option<&str>, role: &str) -> String {
+        match node {
+            Some(node) => self.get_uri(&format!("node={node}&role={role}")),
+            None => self.source_path.display().to_string(),
+        }
+    }
+
+    /// Returns the number of pages that the compute `node` has fetched.
+    pub fn count_fetches(&self, node: &str) -> Result<u64> {
+        let node = self.cluster.find_compute(node)?;
+        let report = self.runtime.block_on(self.cluster.get_node_status(&node));
+        let count = report.metrics.get("cache_fetches_total");
+        Ok(*count.with_context(|| format!("no metrics from node={}", node.name))? as u64)
     }
 
     /// `bytes` is `None` or, to end a lag, `Some(0)`.

@@ -13,14 +13,14 @@ use rusqlite::{Connection, ffi};
 
 use crate::cluster::BenchmarkCluster;
 
-const PAYMENTS_PER_ACCOUNT: i64 = 30;
-const PAYMENTS_PER_MERCHANT: i64 = 1200;
+pub const PAYMENTS_PER_ACCOUNT: i64 = 30;
+pub const PAYMENTS_PER_MERCHANT: i64 = 1200;
 const PAYMENTS_PER_DAY: i64 = 100_000;
 /// Longer than any fetch, so that the unused prefetches of a query are counted as its own.
 const SETTLE_TIME: Duration = Duration::from_millis(50);
 
 /// A name, the number of payments for each value of the parameter, and the SQL.
-const QUERIES: [(&str, i64, &str); 7] = [
+pub const QUERIES: [(&str, i64, &str); 7] = [
     ("lookup", 1, "SELECT * FROM payments WHERE reference = printf('pay_%012x', ? * 2654435761 % 281474976710597 * 7919 % 281474976710597)"),
     (
         "history",
@@ -172,7 +172,7 @@ fn take_page_read_count(connection: &Connection) -> u64 {
     count as u64
 }
 
-fn create_payments(path: &Path, payment_count: i64) -> Result<()> {
+pub fn create_payments(path: &Path, payment_count: i64) -> Result<()> {
     let account_count = payment_count / PAYMENTS_PER_ACCOUNT;
     let merchant_count = payment_count / PAYMENTS_PER_MERCHANT;
     let series = "WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series)";

@@ -61,6 +61,12 @@ pub struct Payment {
 }
 
 impl Payment {
+    /// Returns whether the payer's balance is at least the amount.
+    pub fn is_covered(self, connection: &Connection) -> rusqlite::Result<bool> {
+        let mut select = connection.prepare_cached("SELECT balance FROM accounts WHERE id = ?")?;
+        select.query_row([self.payer], |row| Ok(row.get::<_, i64>(0)? >= self.amount))
+    }
+
     /// The caller begins and commits the transaction.
     pub fn execute_statements(self, connection: &Connection) -> rusqlite::Result<()> {
         let Self { id, payer, payee, amount } = self;

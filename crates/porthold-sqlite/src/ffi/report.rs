@@ -1,6 +1,6 @@
 //! Gives the reason for an error. A VFS can return only a code to SQLite.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_int};
 use std::io::{ErrorKind, Write};
 use std::ptr::null_mut;
@@ -20,6 +20,7 @@ pub(super) static PRINTS_REFUSALS: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static LAST_ERROR: RefCell<Option<String>> = const { RefCell::new(None) };
+    static LAST_ERROR_CODE: Cell<c_int> = const { Cell::new(0) };
 }
 
 /// Returns the reason for the last error that the VFS gave SQLite on this thread, other than
@@ -87,5 +88,13 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
     }
     // A connection may be closed while the thread's locals are destroyed.
     let _ = LAST_ERROR.try_with(|last_error| last_error.replace(Some(reason)));
+    LAST_ERROR_CODE.set(code);
     code
+}
+
+/// Returns the result code of this thread's last error from the VFS, and then 0 until the next one.
+/// A driver calls it after a failure, to learn whether `porthold_last_error()` describes that failure.
+#[unsafe(no_mangle)]
+extern "C" fn porthold_sqlite_take_error_code() -> c_int {
+    LAST_ERROR_CODE.take()
 }
