@@ -58,8 +58,8 @@ Source: tonic 0.14.11, hyper 1.13.1 and h2 0.4.21.
 |---|---|
 | Messages fit the decoder's limit | The default is 4 MiB. Log packets go in 1 MiB fragments, and the clients of page reads and listings raise the limit |
 | Sockets have `TCP_NODELAY` | `serve_with_incoming` ignores tonic's TCP settings. `Credentials` sets it on both ends |
-| Long-lived streams do not use up a stream limit | tonic passes `max_concurrent_streams: None` |
-| A slow reader's small frames do not close the connection | h2 charges up to 256 bytes for each unread small frame, against half the connection window. With 64 MiB that is over 130,000 frames. With the protocol's default window it would be about 130 |
+| Long-lived streams do not use up a stream limit | A connection has 4,096, and a client holds a few. tonic's defaults remove hyper's limits on streams and on resets for protocol errors, so the server sets both |
+| A slow reader's small frames do not close the connection | h2 charges up to 256 bytes for each unread small frame, against half the connection window. With 64 MiB that is over 130,000 frames, and with a rebuild's 512 KiB over 1,000. Past it the calls fail and the channel reconnects. `porthold-net/tests/stream_limits.rs` checks both |
 | A failed TLS handshake does not stop the server | It is an error item of the incoming stream, which the accept loop logs and skips. Only the end of that stream stops it |
 | A lazy channel survives a refused connection | `Reconnect` fails that call and returns to `Idle`. It has no backoff, so the callers supply one |
 | `connect_timeout` applies to a custom connector | It wraps the whole connector, so its 1 s includes the TLS handshake |

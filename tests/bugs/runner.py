@@ -48,7 +48,7 @@ def prepare_environment(scripts: list[Path]) -> dict[str, str]:
     if "PORTHOLD_BIN" not in os.environ:
         subprocess.run(["cargo", "build", "--release", "--workspace", "-q"], cwd=ROOT, check=True)
     redis_directories = {version: TARGET_DIRECTORY / f"redis-py-{version}" for version in (5, 8)}
-    if any("safe_payment" in script.read_text() for script in scripts):
+    if any(re.search("safe_payment|import redis", script.read_text()) for script in scripts):
         for version, directory in redis_directories.items():
             if not directory.exists():
                 options = ["-q", "--target", str(directory), f"redis=={version}.*"]

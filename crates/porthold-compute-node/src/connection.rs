@@ -313,6 +313,9 @@ impl<'a> Connection<'a> {
         }
         self.was_idle = is_drained && !self.may_have_request && !can_receive;
         self.session.is_deep_pipeline &= !self.was_idle;
+        if self.was_idle && self.input.is_empty() && self.session.must_reconnect() {
+            self.start_closing();
+        }
         Ok(true)
     }
 

@@ -138,7 +138,7 @@ pub(crate) async fn run_event_loop(
         batched_turns: Vec::new(),
         batched_output: Vec::new(),
         batched_input: vec![0; RING_ENTRIES * MAX_BATCHED_INPUT_BYTES],
-        ring: Ring::new(),
+        ring: Ring::new(port.limits.allows_io_uring),
         round_timer: RoundTimer::new(Instant::now()),
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],

@@ -37,6 +37,8 @@ pub struct Limits {
     pub shared_buffer_bytes: usize,
     /// How long a client may stall while it holds shared buffers, is unauthenticated or is closing.
     pub stall_timeout: Duration,
+    /// Whether the port may batch its system calls through io_uring.
+    pub allows_io_uring: bool,
 }
 
 impl Default for Limits {
@@ -46,6 +48,7 @@ impl Default for Limits {
             max_request_bytes: 64 << 20,
             shared_buffer_bytes: 256 << 20,
             stall_timeout: Duration::from_secs(30),
+            allows_io_uring: true,
         }
     }
 }

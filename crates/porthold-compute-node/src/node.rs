@@ -133,7 +133,7 @@ pub async fn start_node_with(
         context.listener,
         compute.clone(),
         &context.transport,
-        Limits::default(),
+        Limits { allows_io_uring: cluster.settings.io_uring, ..Limits::default() },
         options,
     )
     .map_err(|error| {

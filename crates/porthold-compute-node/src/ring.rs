@@ -11,6 +11,7 @@ use io_uring::IoUring;
 use io_uring::opcode::{Recv, Send};
 use io_uring::squeue::Entry;
 use io_uring::types::Fd;
+use porthold_net::check_io_uring_permission;
 
 /// The most operations in one call.
 pub(crate) const RING_ENTRIES: usize = 64;
@@ -21,13 +22,17 @@ pub(crate) struct Operation<Buffer> {
     pub(crate) buffer: Buffer,
 }
 
-/// Holds nothing where io_uring is unavailable, as under most container runtimes.
-pub(crate) struct Ring(Option<IoUring>);
+pub(crate) struct Ring {
+    is_enabled: bool,
+    /// Set by the first batch that has an operation, so never on a port whose clients all use TLS.
+    /// It holds `None` where io_uring is unavailable, as under most container runtimes.
+    ring: Option<Option<IoUring>>,
+}
 
 impl Ring {
-    pub(crate) fn new() -> Self {
-        let ring = IoUring::new(RING_ENTRIES as u32);
-        Self(ring.inspect_err(|error| tracing::debug!(%error, "io_uring is unavailable")).ok())
+    /// `is_enabled` is the setting `io_uring`.
+    pub(crate) fn new(is_enabled: bool) -> Self {
+        Self { is_enabled, ring: None }
     }
 
     /// Returns the length that each buffer received, by its index in `operations`.
@@ -65,13 +70,22 @@ impl Ring {
     ) -> [u32; RING_ENTRIES] {
         let mut lengths = [0; RING_ENTRIES];
         // One operation is cheaper as a system call of its own.
-        let Some(ring) = self.0.as_mut().filter(|_| entries.len() > 1) else { return lengths };
+        if entries.len() <= 1 || matches!(self.ring, Some(None)) {
+            return lengths;
+        }
+        let entries = entries.zip(0..RING_ENTRIES as u64);
+        let mut entries =
+            entries.filter_map(|(entry, index)| Some(entry?.user_data(index))).peekable();
+        if entries.peek().is_none() {
+            return lengths;
+        }
+        let Some(ring) = self.ring.get_or_insert_with(|| create_ring(self.is_enabled)) else {
+            return lengths;
+        };
         let mut queue = ring.submission();
-        for (entry, index) in entries.zip(0..RING_ENTRIES as u64) {
-            if let Some(entry) = entry {
-                // SAFETY: the entry completes, or is dropped unsubmitted, before this returns.
-                unsafe { queue.push(&entry.user_data(index)) }.expect("the queue was empty");
-            }
+        for entry in entries {
+            // SAFETY: the entry completes, or is dropped unsubmitted, before this returns.
+            unsafe { queue.push(&entry) }.expect("the queue was empty");
         }
         let mut pending_count = queue.len();
         drop(queue);
@@ -86,12 +100,19 @@ impl Ring {
                 && ring.submission().len() == pending_count
             {
                 tracing::warn!(%error, "continuing without io_uring");
-                self.0 = None;
+                self.ring = Some(None);
                 break;
             }
         }
         lengths
     }
+}
+
+#[cold]
+fn create_ring(is_enabled: bool) -> Option<IoUring> {
+    let ring =
+        check_io_uring_permission(is_enabled).and_then(|()| IoUring::new(RING_ENTRIES as u32));
+    ring.inspect_err(|error| tracing::info!(%error, "serving clients without io_uring")).ok()
 }
 
 #[cfg(test)]
@@ -105,7 +126,8 @@ mod tests {
     /// The sockets are blocking, so that an operation that waited would hang the test.
     #[test]
     fn transfers_nothing_on_a_socket_that_would_block_or_is_closed() {
-        for mut ring in [Ring::new(), Ring(None)] {
+        for is_enabled in [true, false] {
+            let mut ring = Ring::new(is_enabled);
             let [(ready, mut peer), (blocked, _idle_peer), (closed, closed_peer)] =
                 [(); 3].map(|()| UnixStream::pair().unwrap());
             drop(closed_peer);
@@ -115,7 +137,7 @@ mod tests {
             peer.write_all(b"ping").unwrap();
             let descriptors = [Some(&blocked), None, Some(&ready), Some(&closed)]
                 .map(|socket| socket.map(UnixStream::as_raw_fd));
-            let length = if ring.0.is_some() { 4 } else { 0 };
+            let length = if is_enabled && create_ring(true).is_some() { 4 } else { 0 };
 
             let mut buffers = [[0; 8]; 4];
             let receives = descriptors.iter().zip(&mut buffers).map(|(descriptor, buffer)| {

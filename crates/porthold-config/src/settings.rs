@@ -72,6 +72,10 @@ pub struct Settings {
     // compute's machine. See `journal/design/unix-sockets.md`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unix_socket_directory: Option<PathBuf>,
+    /// Whether a node may batch its socket and disk operations through io_uring.
+    // Left out while it has its default, so that nodes of 0.4.0 can read the file.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub io_uring: bool,
 }
 
 const DEFAULT_HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -102,6 +106,7 @@ impl Default for Settings {
             log_retention: Duration::from_secs(120),
             commit_id_budget: None,
             unix_socket_directory: None,
+            io_uring: true,
         }
     }
 }

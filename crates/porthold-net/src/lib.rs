@@ -8,6 +8,7 @@ mod descriptors;
 mod dialer;
 mod framed;
 mod handshake;
+mod io_uring;
 mod isolation;
 mod keepalive;
 mod listener;
@@ -28,6 +29,7 @@ pub use descriptors::{DescriptorBudget, retry_open};
 pub use framed::{
     FramedConnection, FramedService, FramedServiceId, HttpConnection, describe_connection_error,
 };
+pub use io_uring::check_io_uring_permission;
 pub use isolation::PeerStream;
 pub use keepalive::KEEPALIVE_TIMEOUT;
 pub use listener::{

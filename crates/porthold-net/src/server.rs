@@ -32,6 +32,12 @@ use porthold_protocol::wire::encode_status;
 /// A server that resumes from a pause reads calls together with their cancellations. Past this many,
 /// it closes the connection, so the `h2` crate's default of 20 is too low.
 const MAX_UNACCEPTED_RESETS: usize = 1024;
+/// The calls that run at once on one connection. A client queues further ones. Each of a node's
+/// subscriptions holds one, and its other calls are short.
+const MAX_STREAMS: u32 = 4096;
+/// A connection is closed once this many of its streams have broken the protocol. tonic's default
+/// removes hyper's limit.
+const MAX_ERROR_RESETS: usize = 1024;
 /// Accepted sockets that wait for one worker. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
 /// The time for the TLS and HTTP/2 handshakes and the first authenticated call.
@@ -172,6 +178,8 @@ impl Transport {
             .initial_connection_window_size(4 * WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
             .http2_max_pending_accept_reset_streams(Some(MAX_UNACCEPTED_RESETS))
+            .http2_max_local_error_reset_streams(Some(MAX_ERROR_RESETS))
+            .max_concurrent_streams(MAX_STREAMS)
             .layer(InterceptorLayer::new(authenticate))
             .add_routes(routes)
             .serve_with_incoming(incoming)

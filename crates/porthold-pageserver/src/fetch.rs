@@ -30,8 +30,8 @@ impl ReadHandler for FetchHandler {
 }
 
 impl FetchHandler {
-    pub fn new(store: Arc<CurrentStore>) -> Self {
-        Self { store, disk: Arc::new(DiskReader::new()) }
+    pub fn new(store: Arc<CurrentStore>, is_io_uring_enabled: bool) -> Self {
+        Self { store, disk: Arc::new(DiskReader::new(is_io_uring_enabled)) }
     }
 
     /// Advances `read` for as long as that needs no I/O on the device.

@@ -75,7 +75,7 @@ async fn start_page_node(
     let node_count = cluster.list_nodes(Role::Page).count() as f64;
     let capacity = cluster.injection.fetch_rate_limit.map(|total| total as f64 / node_count);
     let delay = cluster.injection.fetch_delay;
-    let handler = Arc::new(FetchHandler::new(store.clone()));
+    let handler = Arc::new(FetchHandler::new(store.clone(), cluster.settings.io_uring));
     let server = ReadServer::new(&node.name, cluster.get_identity(), handler, delay, capacity);
     let reads =
         server.create_shard_service(Some(Shard { index: shard, count: cluster.shard_count }));

@@ -17,6 +17,7 @@ mod commands;
 mod latest_reads;
 mod look_ahead;
 mod memory;
+mod redirects;
 
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -34,6 +35,7 @@ use self::latest_reads::LatestRead;
 pub(crate) use self::look_ahead::LOOK_AHEAD_BYTES;
 use self::look_ahead::LookAhead;
 use self::memory::{COMMAND_OVERHEAD_BYTES, SessionMemory};
+use self::redirects::RedirectState;
 use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
 use crate::commit_backlog::CommitBacklog;
 use crate::confirmation::Confirmation;
@@ -107,6 +109,7 @@ pub(crate) struct SessionState {
     /// The highest LSN of any reply so far.
     session_lsn: Lsn,
     commit_order: CommitOrder,
+    redirects: RedirectState,
 }
 
 impl SessionState {
@@ -116,6 +119,7 @@ impl SessionState {
             is_inside_multi: false,
             session_lsn: Lsn(0),
             commit_order: CommitOrder::default(),
+            redirects: RedirectState::default(),
         }
     }
 
@@ -178,6 +182,11 @@ impl<'a> Session<'a> {
 
     pub(crate) fn is_idle(&self) -> bool {
         self.ordered.is_empty() && self.tagged.is_empty() && self.latest_reads.is_empty()
+    }
+
+    /// Returns whether the client needs a new connection to reach the primary.
+    pub(crate) fn must_reconnect(&self) -> bool {
+        self.state.redirects == RedirectState::MustClose
     }
 
     /// Returns whether the last command that started had a tag.
@@ -394,6 +403,9 @@ impl<'a> Session<'a> {
                 Ok(Outcome::Commit(lsn)) => {
                     self.counters.increment(Counter::AcknowledgedCommits);
                     self.state.session_lsn = self.state.session_lsn.max(lsn);
+                    if tag.is_none() {
+                        self.state.redirects = RedirectState::Committed;
+                    }
                     put_tag(tag, output);
                     output.put_integer(lsn.0);
                 }
@@ -447,6 +459,9 @@ impl<'a> Session<'a> {
         }
         if let Error::Conflict { lsn, .. } = *error {
             self.state.session_lsn = self.state.session_lsn.max(lsn);
+        }
+        if tag.is_none() && matches!(error, Error::ReadOnly { .. }) {
+            self.state.redirects.record_redirect(Instant::now());
         }
         self.counters.count_error(error);
         put_tag(tag, output);

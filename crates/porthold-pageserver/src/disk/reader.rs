@@ -18,12 +18,13 @@ use crate::state::run_blocking;
 pub(crate) struct DiskReader {
     /// By worker index. `None` if that worker could not create one.
     rings: Mutex<BTreeMap<usize, Option<RingHandle>>>,
+    is_io_uring_enabled: bool,
     misses: MissHistory,
 }
 
 impl DiskReader {
-    pub fn new() -> Self {
-        Self { rings: Mutex::default(), misses: MissHistory::new() }
+    pub fn new(is_io_uring_enabled: bool) -> Self {
+        Self { rings: Mutex::default(), is_io_uring_enabled, misses: MissHistory::new() }
     }
 
     /// Reads `range` of `file`, which is not in the page cache. Fails with `UnexpectedEof` if the
@@ -68,7 +69,9 @@ impl DiskReader {
     ) -> Option<AlignedBuffer> {
         let completion = {
             let mut rings = self.rings.lock();
-            let ring = rings.entry(Workers::get_current_index()).or_insert_with(RingHandle::start);
+            let ring = rings
+                .entry(Workers::get_current_index())
+                .or_insert_with(|| RingHandle::start(self.is_io_uring_enabled));
             ring.as_ref()?.submit_read(file.clone(), AlignedBuffer::new(range))
         };
         completion.await.ok()
@@ -103,9 +106,7 @@ mod tests {
 
     #[tokio::test]
     async fn reads_any_range_and_reports_the_end_of_the_file_with_and_without_a_ring() {
-        let ringless = DiskReader::new();
-        ringless.rings.lock().insert(Workers::get_current_index(), None);
-        for reader in [DiskReader::new(), ringless] {
+        for reader in [true, false].map(DiskReader::new) {
             let file = create_uncached_file();
             let mut ranges = Vec::from_iter((0..200).map(|index| index * 4095..index * 4200 + 1));
             ranges.extend([FILE_BYTES - 5000..FILE_BYTES, FILE_BYTES - 5000..FILE_BYTES]);
@@ -120,7 +121,7 @@ mod tests {
 
     #[tokio::test]
     async fn caches_a_range_at_its_second_read_and_never_reads_ahead() {
-        let reader = DiskReader::new();
+        let reader = DiskReader::new(true);
         let file = create_uncached_file();
         let is_cached = |offset| file.read_cached(offset..offset + 100).is_some();
         reader.read_range(&file, 0..100).await.unwrap();

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use io_uring::types::Fd;
 use io_uring::{IoUring, opcode};
+use porthold_net::check_io_uring_permission;
 use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -29,8 +30,9 @@ pub(super) struct RingHandle(mpsc::UnboundedSender<FileRead>);
 
 impl RingHandle {
     /// Starts a task on the current runtime, or returns `None` if io_uring is unavailable.
-    pub fn start() -> Option<Self> {
-        let ring = Ring::new()
+    pub fn start(is_enabled: bool) -> Option<Self> {
+        let ring = check_io_uring_permission(is_enabled)
+            .and_then(|()| Ring::new())
             .inspect_err(|error| tracing::info!(%error, "reading pages without io_uring"))
             .ok()?;
         let (sender, reads) = mpsc::unbounded_channel();
@@ -62,10 +64,6 @@ struct Ring {
 
 impl Ring {
     fn new() -> io::Result<Self> {
-        // SAFETY: This request takes no pointer.
-        if unsafe { libc::prctl(libc::PR_GET_SECCOMP) } > 0 {
-            return Err(io::Error::other("a seccomp filter may end the process on io_uring_setup"));
-        }
         let ring = IoUring::new(RING_ENTRIES as u32)?;
         // SAFETY: An `IoUring` owns its descriptor, and keeps the same one until it is dropped.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;

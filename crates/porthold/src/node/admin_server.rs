@@ -118,9 +118,10 @@ impl AdminServer {
             .route("/metrics", get(get_metrics))
             .route_layer(from_fn_with_state(self.clone(), establish_connection))
             // These are answered at once, on a pending connection, so a full port still serves them.
-            .route("/health", get(check_health))
-            .route("/ready", get(check_ready))
-            .route("/primary", get(check_primary))
+            // `get` includes HEAD, and HAProxy's default method is OPTIONS.
+            .route("/health", get(check_health).options(check_health))
+            .route("/ready", get(check_ready).options(check_ready))
+            .route("/primary", get(check_primary).options(check_primary))
             .with_state(self.clone());
         let mut listener = Listener::new(listener, self.connections.clone(), Some(PENDING_TIMEOUT));
         loop {
