@@ -2,12 +2,10 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use porthold_core::{Lsn, PAGE_SIZE, PageId, PageRange};
-use porthold_embed::{Operation, Transaction};
+use porthold_core::{PAGE_SIZE, PageId, PageRange, PageWrites};
 
 use crate::layout::{BLOCK_BYTES, SUPERBLOCK_PAGE, encode_superblock, get_block_page};
-use crate::store::Store;
+use crate::reader::StoreReader;
 use crate::view::View;
 use crate::write_set::{Sectors, WriteSet};
 
@@ -16,30 +14,25 @@ const CHUNK_BYTES: usize = 16;
 /// A commit of at most this many blocks has its uncached blocks prefetched.
 const MAX_PREFETCHED_BLOCKS: usize = 8;
 
-/// Returns the commit that applies `changes` to `base`, without making them part of the file. It
-/// conflicts if the file has changed after `base_lsn`. It never fetches a page.
+/// Adds the writes that apply `changes` to `base`, without making them part of the file. It never
+/// waits for a page.
 pub(crate) fn encode_blocks(
-    store: &Store,
+    reader: &mut StoreReader<'_>,
     base: &View,
-    base_lsn: Lsn,
     changes: &WriteSet,
-) -> Transaction {
-    let cache = store.compute().cache();
-    let snapshot = cache.snapshot_at(base.lsn).ok();
-    let (mut payload, mut runs) = (Vec::new(), Vec::new());
+    writes: &mut PageWrites,
+) {
     let mut old_bytes = [0; PAGE_SIZE];
     for (&index, block) in &changes.blocks {
         let page = get_block_page(index);
         let mut add_run = |range: Range<usize>| {
-            runs.push((page, range.start, payload.len()..payload.len() + range.len()));
-            payload.extend_from_slice(&block.bytes[range]);
+            writes.write_bytes(page, range.start, &block.bytes[range]);
         };
         let existing = Sectors::cover_file(index, base.file_size);
         for range in block.sectors.intersect(existing).list_ranges() {
             let (start, old_bytes) = (range.start, &mut old_bytes[range.clone()]);
             let try_read = |page: PageId, offset: usize, output: &mut [u8]| {
-                snapshot.and_then(|snapshot| snapshot.try_read(page, offset, output)).ok_or(())?;
-                Ok::<_, ()>(())
+                reader.try_read(base.lsn, page, offset, output).map(drop).ok_or(())
             };
             if base.read_block([], index, start, old_bytes, try_read).is_ok() {
                 find_differences(old_bytes, &block.bytes[range], |run| {
@@ -49,41 +42,30 @@ pub(crate) fn encode_blocks(
                 add_run(range);
                 // SQLite's own cache may hide every read of a block that it keeps writing.
                 if changes.blocks.len() <= MAX_PREFETCHED_BLOCKS {
-                    cache.prefetch([page]);
+                    reader.prefetch_page(page);
                 }
             }
         }
         block.sectors.subtract(existing).list_ranges().for_each(add_run);
     }
-    let payload = Bytes::from(payload);
-    let mut operations = Vec::with_capacity(runs.len() + 3);
-    operations.push(Operation::CheckLsn { page: SUPERBLOCK_PAGE, lsn: base_lsn });
-    operations.extend(runs.into_iter().map(|(page, offset, range)| Operation::Write {
-        page,
-        offset,
-        bytes: payload.slice(range),
-    }));
-    // A dated id would not do: the table of ids here is too small to hold one second of them.
-    Transaction::without_resend(operations)
 }
 
-/// Like [`encode_blocks`], but the commit is a new version of the file.
+/// Like [`encode_blocks`], but the writes are a new version of the file.
 pub(crate) fn encode_version(
-    store: &Store,
+    reader: &mut StoreReader<'_>,
     base: &View,
-    base_lsn: Lsn,
     changes: &WriteSet,
-) -> Transaction {
-    let mut transaction = encode_blocks(store, base, base_lsn, changes);
+    writes: &mut PageWrites,
+) {
+    encode_blocks(reader, base, changes, writes);
     let [old_count, new_count] =
         [base.file_size, changes.file_size].map(|size| size.div_ceil(BLOCK_BYTES));
     if new_count < old_count {
-        let range = PageRange { first: get_block_page(new_count), count: old_count - new_count };
-        transaction.operations.push(Operation::Discard { range });
+        let count = old_count - new_count;
+        writes.discard_pages(PageRange { first: get_block_page(new_count), count });
     }
-    let bytes = Bytes::copy_from_slice(&encode_superblock(store.name(), changes.file_size));
-    transaction.operations.push(Operation::Write { page: SUPERBLOCK_PAGE, offset: 0, bytes });
-    transaction
+    let superblock = encode_superblock(reader.store.name(), changes.file_size);
+    writes.write_bytes(SUPERBLOCK_PAGE, 0, &superblock);
 }
 
 /// Reports disjoint ranges that cover every byte that differs. The lengths are equal, and a

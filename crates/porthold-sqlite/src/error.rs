@@ -54,15 +54,11 @@ pub(crate) enum VfsError {
         "this statement did not run, because the connection still has the pages of a failed write; close its cursors and blobs"
     )]
     UncommittedPages,
+    /// The transaction has read a commit that did not become durable.
+    #[error("{0}")]
+    LostBase(String),
     #[error(transparent)]
     Cluster(#[from] porthold_core::Error),
-}
-
-impl VfsError {
-    /// Returns whether SQLite may call its busy handler and try again.
-    pub fn is_busy(&self) -> bool {
-        matches!(self, Self::Locked | Self::StaleSnapshot)
-    }
 }
 
 impl From<VfsError> for Error {

@@ -41,7 +41,6 @@ mod reader;
 mod session;
 mod store;
 mod view;
-mod write_lock;
 mod write_set;
 
 pub use database::Database;

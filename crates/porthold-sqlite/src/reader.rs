@@ -78,6 +78,23 @@ impl<'a> StoreReader<'a> {
         }
     }
 
+    /// Makes every later snapshot of this process include `lsn`, which is durable.
+    pub fn advance_token(&mut self, lsn: Lsn) {
+        // An embedded primary's commits are visible before they are acknowledged.
+        if let Source::Attached(attached) = &self.source {
+            attached.node.session.advance_token(lsn);
+        }
+    }
+
+    /// Asks the cache to load the newest version of `page`.
+    pub fn prefetch_page(&mut self, page: PageId) {
+        match &mut self.source {
+            Source::Embedded(compute) => compute.cache().prefetch([page]),
+            // A prefetch is only a hint.
+            Source::Attached(attached) => _ = attached.get_reader().prefetch(&[page]),
+        }
+    }
+
     #[inline]
     pub fn take_snapshot(&mut self, position: Position, timeout: Duration) -> Result<Lsn> {
         match &mut self.source {

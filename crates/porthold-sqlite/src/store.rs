@@ -1,25 +1,24 @@
 //! One SQLite file on one compute: the state that all its connections share.
 
 use std::pin::pin;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::{Deadline, Error, Lsn, PageId, Result};
-use porthold_embed::{BlockingCompute, CommitChain, Compute, Position, ReadOptions, Snapshot};
+use porthold_embed::{BlockingCompute, Compute, Position, ReadOptions, Snapshot};
 
 use crate::attached::AttachedNode;
 use crate::database::run_outside_runtime;
 use crate::error::{VfsError, VfsResult};
-use crate::ffi::{ForkGuard, SharedQueue};
+use crate::ffi::ForkGuard;
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, Superblock, decode_superblock, matches_name};
 use crate::lease::Lease;
 use crate::reader::StoreReader;
 use crate::view::View;
-use crate::write_lock::{WriteGuard, WriteLock};
 
-const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// Neither an interrupt nor the expiry of a lock's reservation wakes a waiter, so it checks this often.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// An interrupt wakes no waiter, so it checks this often.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A commit may take one second longer for each this many bytes.
 const COMMIT_BYTES_PER_SECOND: u64 = 4 << 20;
@@ -29,12 +28,9 @@ pub(crate) struct Store {
     /// The name in the superblock, once one has been read.
     recorded_name: OnceLock<String>,
     pub backend: Backend,
-    pub write_lock: Arc<WriteLock>,
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
     pub lease: Lease,
-    /// The queue of `porthold_execute`. Held while one is started.
-    pub script_queue: Mutex<Weak<SharedQueue>>,
 }
 
 /// Where the cache is.
@@ -69,10 +65,8 @@ impl Store {
             name: name.into(),
             recorded_name: OnceLock::new(),
             backend,
-            write_lock: Arc::default(),
             primary_count: Mutex::new(0),
             lease: Lease::new(),
-            script_queue: Mutex::default(),
         })
     }
 
@@ -170,38 +164,9 @@ impl Store {
         Ok(Version { view: View { lsn, file_size, ..View::default() }, commit_lsn })
     }
 
-    pub fn acquire_write_lock<E: From<Error>>(
-        &self,
-        deadline: Deadline,
-        check_cancellation: impl Fn() -> Result<(), E>,
-    ) -> Result<WriteGuard, E> {
-        let ticket = self.write_lock.issue_ticket();
-        loop {
-            let timeout = deadline.saturating_duration_since(Deadline::now());
-            if timeout.is_zero() {
-                return Err(self.create_timeout_error("write-lock").into());
-            } else if let Some(guard) = self.write_lock.try_acquire(ticket) {
-                return Ok(guard);
-            }
-            check_cancellation()?;
-            self.write_lock.wait_for_turn(ticket, timeout.min(POLL_INTERVAL));
-        }
-    }
-
     pub fn create_timeout_error(&self, waiting_on: &str) -> Error {
         let have_lsn = self.open_reader().map_or(Lsn(0), |mut reader| reader.get_visible_lsn());
         Error::Timeout { waiting_on: waiting_on.into(), need_lsn: Lsn(0), have_lsn }
-    }
-
-    /// Returns a chain and the version that it builds on. The caller holds the write lock.
-    ///
-    /// An earlier commit whose outcome is unknown is settled first: it precedes the chain's start.
-    pub fn begin_chain(&self, timeout: Duration) -> Result<(CommitChain, Version)> {
-        let chain = self.compute().begin_chain()?;
-        self.lease.require();
-        let mut reader = self.open_reader()?;
-        let lsn = reader.take_snapshot(Position::Min(chain.get_start_lsn()), timeout)?;
-        Ok((chain, reader.read_version(lsn, timeout)?))
     }
 
     /// Refuses `name` unless it is this file's.
@@ -227,16 +192,16 @@ impl Drop for EmbeddedCompute {
 
 /// Runs `function` on a new thread if this one's Tokio context is destroyed, as it is in an exit
 /// handler and in a `pthread_key_create` destructor.
-fn run_with_thread_locals<T: Send>(function: impl FnOnce() -> T + Send) -> T {
+pub(crate) fn run_with_thread_locals<T: Send>(function: impl FnOnce() -> T + Send) -> T {
     match tokio::runtime::Handle::try_current() {
         Err(error) if error.is_thread_local_destroyed() => run_outside_runtime(function),
         _ => function(),
     }
 }
 
-pub(crate) fn create_commit_deadline(timeout: Duration, block_count: usize) -> Deadline {
+pub(crate) fn compute_commit_timeout(timeout: Duration, block_count: usize) -> Duration {
     let transfer_seconds = block_count as u64 * BLOCK_BYTES / COMMIT_BYTES_PER_SECOND;
-    Deadline::now() + timeout + Duration::from_secs(transfer_seconds)
+    timeout + Duration::from_secs(transfer_seconds)
 }
 
 /// Reads part of a page. SQLite cannot retry a read, so refusals are retried here until the deadline.

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Rows of about 150 bytes. They must fit a cache of 1 GiB.
     #[arg(long, default_value_t = 1_000_000, value_parser = clap::value_parser!(i64).range(2..5_000_000))]
     accounts: i64,
+    /// Times only the commits.
+    #[arg(long)]
+    skip_reads: bool,
     /// The loadable extension of another VFS to time.
     #[arg(long, requires = "peer_uri")]
     peer_extension: Option<PathBuf>,
@@ -77,7 +80,8 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
     };
     query_value::<i64>(&open_replica()?, "SELECT sum(balance) FROM accounts")?;
     let (started_at, first_count) = (Instant::now(), count_payments()?.unwrap_or(0));
-    for (thread_count, is_uniform) in [(1, true), (1, false), (4, true), (4, false)] {
+    let read_rounds = [(1, true), (1, false), (4, true), (4, false)];
+    for (thread_count, is_uniform) in read_rounds.into_iter().filter(|_| !arguments.skip_reads) {
         let keys = if is_uniform { "uniform" } else { "Zipf" };
         println!("point reads a second, {thread_count} thread(s), {keys} keys:");
         let time = |open: &dyn Fn() -> Result<Connection>| {
@@ -113,6 +117,10 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
             Ok(accounts.draw_payment(random).execute_script(&connection)?)
         })
     };
+    let create_plain_client = |_| {
+        let connection = primary.connect()?;
+        Ok(move |random: &mut SmallRng| commit_payments(&connection, accounts, 1, random))
+    };
     let variants: [Variant<'_>; 6] = [
         (
             "Porthold writer queue",
@@ -125,8 +133,10 @@ pub fn run_comparison(arguments: &Arguments) -> Result<()> {
             }),
         ),
         (
-            "Porthold, one shared connection",
-            Box::new(|| time_commits(primary.connect()?, accounts, 1)),
+            "Porthold, BEGIN and COMMIT",
+            Box::new(|| {
+                time_threads((0..CLIENT_COUNT).map(create_plain_client).collect::<Result<_>>()?)
+            }),
         ),
         ("local file, WAL, synchronous=FULL", Box::new(|| time_commits(open_file()?, accounts, 1))),
         ("the same, 512 payments a commit", Box::new(|| time_commits(open_file()?, accounts, 512))),
@@ -206,15 +216,22 @@ fn time_reads(
 /// The threads share one connection, which is faster than SQLite's polling for the write lock.
 fn time_commits(connection: Connection, accounts: Accounts, batch_size: u32) -> Result<f64> {
     let connection = Mutex::new(connection);
-    let commit = |random: &mut SmallRng| {
-        let connection = connection.lock();
-        connection.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;
-        for _ in 0..batch_size {
-            accounts.draw_payment(random).execute_statements(&connection)?;
-        }
-        connection.prepare_cached("COMMIT")?.execute([])?;
-        Ok(())
-    };
+    let commit =
+        |random: &mut SmallRng| commit_payments(&connection.lock(), accounts, batch_size, random);
     Ok(time_threads((0..CLIENT_COUNT / batch_size).map(|_| commit).collect())?
         * f64::from(batch_size))
+}
+
+fn commit_payments(
+    connection: &Connection,
+    accounts: Accounts,
+    payment_count: u32,
+    random: &mut SmallRng,
+) -> Result<()> {
+    connection.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;
+    for _ in 0..payment_count {
+        accounts.draw_payment(random).execute_statements(connection)?;
+    }
+    connection.prepare_cached("COMMIT")?.execute([])?;
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::ptr::{null, null_mut};
 
 use rusqlite::ffi::{
     SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_FCNTL_FILE_POINTER, SQLITE_OK, SQLITE_OPEN_READWRITE,
-    sqlite3, sqlite3_file, sqlite3_stmt,
+    SQLITE_TXN_NONE, sqlite3, sqlite3_file, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api, get_authorizer_setter};
@@ -52,6 +52,14 @@ impl RawConnection {
         self.list_schemas().find(|schema| self.get_file(schema) == file)
     }
 
+    /// Returns whether a read or write transaction is open on `file`.
+    pub fn has_transaction(self, file: *mut sqlite3_file) -> bool {
+        self.find_schema(file).is_some_and(|schema| {
+            // SAFETY: see `new`.
+            unsafe { (get_api().txn_state)(self.0, schema.as_ptr()) != SQLITE_TXN_NONE }
+        })
+    }
+
     /// Makes every statement fail, until none is running.
     pub fn interrupt_statements(self) {
         // SAFETY: see `new`.
@@ -87,16 +95,6 @@ impl RawConnection {
         unsafe { (get_api().limit)(self.0, category, value) }
     }
 
-    pub fn get_last_rowid(self) -> i64 {
-        // SAFETY: see `new`.
-        unsafe { (get_api().last_insert_rowid)(self.0) }
-    }
-
-    pub fn set_last_rowid(self, rowid: i64) {
-        // SAFETY: see `new`.
-        unsafe { (get_api().set_last_insert_rowid)(self.0, rowid) }
-    }
-
     /// Returns the prepared statements. None may be finalized meanwhile.
     pub fn list_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
         let api = get_api();
@@ -111,11 +109,6 @@ impl RawConnection {
     pub fn list_running_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
         // SAFETY: SQLite has just listed the statement.
         self.list_statements().filter(|&statement| unsafe { (get_api().stmt_busy)(statement) } != 0)
-    }
-
-    pub fn has_mutex(self) -> bool {
-        // SAFETY: see `new`.
-        unsafe { !(get_api().db_mutex)(self.0).is_null() }
     }
 
     /// Applies `new_value`, if there is one, and returns whether foreign keys are enforced.

@@ -330,7 +330,7 @@ unsafe fn handle_pragma(
                 *message = allocate_message(get_table(), &format_message(&error));
                 return report_error(&error, SQLITE_IOERR_READ);
             }
-            state.record_pragma(name, value.is_some());
+            state.record_pragma(name);
         }
         if let Some(reason) = value.and_then(|value| find_pragma_refusal(name, value)) {
             *message = allocate_message(get_table(), &format_message(reason));
@@ -375,6 +375,7 @@ unsafe extern "C" fn fetch_page(
         *output = std::ptr::null_mut();
         let fetch = |file: &mut OpenFile| {
             file.check_held_lock()?;
+            file.check_pending_read()?;
             if let Some(page) = file.try_pin_page(offset as u64, length as usize) {
                 *output = page.cast_mut().cast();
             }

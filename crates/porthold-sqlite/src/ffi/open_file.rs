@@ -4,7 +4,9 @@ use std::ffi::{CStr, c_int, c_void};
 use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
+use porthold_core::Error;
 use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{
     SQLITE_ABORT, SQLITE_FULL, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_TRUNCATE,
@@ -13,16 +15,15 @@ use rusqlite::ffi::{
 
 use super::connection::RawConnection;
 use super::failed_statements::FailedStatements;
+use super::lock_wait::LockWait;
 use super::module_blobs::{check_modules, wrap_modules};
-use super::private_state::Layout;
+use super::private_state::TraceLayout;
 use super::refusals::{
     BUSY_WRITE_REASON, DEFERRED_COMMIT_REASON, NO_TRACE_REASON, PREPARED_VACUUM_REASON,
     UNOBSERVED_WRITE_REASON, is_exclusive_locking_compiled_in,
 };
 use super::savepoint_observer::add_savepoint_observer;
-use super::script::{SharedQueue, VerifiedScripts};
 use super::trace::{TraceRegistration, Tracer};
-use super::vfs::{set_contended_lock, take_retry_ticket};
 use crate::Database;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
@@ -41,9 +42,7 @@ const MAX_ALLOCATION_BYTES: u64 = i32::MAX as u64;
 pub(super) struct OpenFile {
     guards: Vec<PageGuard<'static>>,
     pub session: Session<'static>,
-    /// Present once the connection has called `porthold_execute`.
-    pub script_queue: Option<Arc<SharedQueue>>,
-    pub verified_scripts: VerifiedScripts,
+    pub lock_wait: LockWait,
     pub database: Database,
     /// The object that SQLite knows this file by.
     object: *mut sqlite3_file,
@@ -118,8 +117,7 @@ impl OpenFile {
         Ok(Self {
             guards: Vec::new(),
             session,
-            script_queue: None,
-            verified_scripts: VerifiedScripts::default(),
+            lock_wait: LockWait::default(),
             database,
             object,
             connection: std::ptr::null(),
@@ -160,9 +158,8 @@ impl OpenFile {
         let is_attached = connection.get_file(c"main") != self.object;
         let describe =
             |error| VfsError::Refused(format!("cannot open a scratch connection: {error}"));
-        let layout = Layout::get().map_err(describe)?;
-        let trace_layout =
-            layout.trace.as_ref().ok_or_else(|| VfsError::Refused(NO_TRACE_REASON.into()))?;
+        let trace_layout = TraceLayout::get().map_err(describe)?;
+        let trace_layout = trace_layout.ok_or_else(|| VfsError::Refused(NO_TRACE_REASON.into()))?;
         // A database at a fixed LSN cannot become stale.
         if !matches!(options.position, Position::At(_)) {
             check_modules(trace_layout)?;
@@ -259,10 +256,7 @@ impl OpenFile {
     }
 
     /// Records a pragma that SQLite is compiling for this file.
-    pub fn record_pragma(&mut self, name: &CStr, has_value: bool) {
-        if has_value {
-            self.verified_scripts.record_pragma(name);
-        }
+    pub fn record_pragma(&mut self, name: &CStr) {
         match &name.to_bytes().to_ascii_lowercase()[..] {
             b"page_count" => {
                 self.may_serialize = true;
@@ -288,9 +282,6 @@ impl OpenFile {
 
     /// Records the failure of a file method, whose code is `code`, and returns the code for SQLite.
     pub fn record_failure(&mut self, error: VfsError, code: c_int) -> c_int {
-        if !error.is_busy() {
-            take_retry_ticket(&self.session.store.write_lock);
-        }
         // The read of the header during the open has no transaction, and no connection yet.
         if code == SQLITE_IOERR_READ && self.session.get_snapshot_lsn().is_some() {
             self.failed_statements.record_error(self.get_connection());
@@ -460,6 +451,7 @@ impl OpenFile {
     }
 
     pub fn acquire_shared_lock(&mut self) -> VfsResult<()> {
+        self.lock_wait.check_failure()?;
         self.check_earlier_commit()?;
         self.check_locking_mode()?;
         self.complete_open()?;
@@ -515,19 +507,33 @@ impl OpenFile {
             add_savepoint_observer(connection, tracer)?;
         }
         self.is_commit_allowed = None;
-        let lock = &self.session.store.write_lock;
-        let ticket = take_retry_ticket(lock).unwrap_or_else(|| lock.issue_ticket());
-        self.session.begin_write(ticket).inspect_err(|error| {
-            if error.is_busy() {
-                set_contended_lock(lock.clone(), ticket);
-            }
-        })?;
+        if !self.session.holds_lock() && !self.session.is_lock_reserved {
+            self.acquire_write_lock()?;
+        }
+        self.session.begin_write().inspect_err(|_| self.session.end_write())?;
         self.may_have_leaked_lock = false;
         self.record_early_results();
-        if must_commit_first {
+        if must_commit_first || self.session.get_dependency().is_some() {
             self.request_end_events();
         }
         Ok(())
+    }
+
+    /// Takes the write lock for a transaction that has read. Any other waits for it in the busy
+    /// handler, where it has no snapshot that could become stale.
+    fn acquire_write_lock(&mut self) -> VfsResult<()> {
+        let connection = self.get_connection();
+        if !connection.has_transaction(self.object) {
+            // `PRAGMA journal_mode` asks for the lock too, and calls no busy handler.
+            self.request_end_events();
+            // SAFETY: this state is that of `object`, and is dropped as the file closes.
+            unsafe { self.lock_wait.install_handler(connection, self.object) };
+        } else if self.session.poll_lock(Duration::ZERO)? {
+            return Ok(());
+        } else {
+            self.session.release_lock();
+        }
+        Err(VfsError::Locked)
     }
 
     /// Ends the write transaction, and the read transaction unless `keeps_snapshot`.
@@ -573,7 +579,18 @@ impl OpenFile {
             output.copy_from_slice(&UNMATCHED_VERSION);
             return Ok(true);
         }
-        self.session.read_bytes(offset, output)
+        let is_complete = match self.session.read_bytes(offset, output) {
+            // The commits under a long write transaction have superseded its snapshot.
+            Err(VfsError::Cluster(Error::TooOld { .. }))
+                if self.session.get_dependency().is_some() =>
+            {
+                self.session.wait_for_base()?;
+                self.session.read_bytes(offset, output)
+            }
+            result => result,
+        }?;
+        self.check_pending_read()?;
+        Ok(is_complete)
     }
 
     /// Returns cached bytes, which stay valid until [`Self::unpin_page`].

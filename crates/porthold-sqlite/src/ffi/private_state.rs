@@ -2,20 +2,19 @@
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
 //! scratch connection and finding the change, whatever SQLite's version is. Only a statement's result
-//! code and start time, the interrupt [`Flag`], the methods of some virtual table modules and the
-//! list of a transaction's virtual tables are ever written.
-//! See journal/bugs/sqlite/queue-skips-hooks.md and journal/design/sqlite-statement-trace.md.
+//! code and start time, the interrupt [`Flag`], the busy handler, the methods of some virtual table
+//! modules and the list of a transaction's virtual tables are ever written.
+//! See journal/design/sqlite-statement-trace.md.
 
-use std::collections::BTreeSet;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::ptr::{null, null_mut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rusqlite::ffi::{
-    SQLITE_MISMATCH, SQLITE_OK, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_TRACE_PROFILE, SQLITE_UTF8,
-    sqlite3, sqlite3_module, sqlite3_stmt, sqlite3_value, sqlite3_vtab,
+    SQLITE_MISMATCH, SQLITE_OK, SQLITE_ROW, SQLITE_TOOBIG, SQLITE_TRACE_PROFILE, sqlite3,
+    sqlite3_module, sqlite3_stmt, sqlite3_value, sqlite3_vtab,
 };
 
 use super::api::{TableDeclarer, TraceSetter, get_api, get_module_functions, get_trace_setter};
@@ -31,7 +30,7 @@ const MAX_TEXT_OFFSET: usize = 512;
 /// SQLite counts time from the start of the Julian period.
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 
-static LAYOUT: OnceLock<Layout> = OnceLock::new();
+static LAYOUT: OnceLock<Option<TraceLayout>> = OnceLock::new();
 
 /// The start of SQLite's `Module`.
 #[repr(C)]
@@ -83,32 +82,14 @@ impl VirtualTableState {
     }
 }
 
-/// SQLite's `CollSeq`.
+/// SQLite's `BusyHandler`.
+#[derive(Clone, Copy)]
 #[repr(C)]
-struct Collation {
-    name: *const c_char,
-    encoding: u8,
-    argument: usize,
-    compare: usize,
-    destroy: usize,
-}
-
-/// One for each text encoding.
-type Collations = [Collation; 3];
-
-impl NamedValue for Collations {
-    fn get_name(&self) -> *const c_char {
-        self[0].name
-    }
-}
-
-/// The byte offsets of fields in `struct sqlite3`. Those that were not found are `None`.
-pub(super) struct Layout {
-    /// The callbacks of the commit, rollback and update hooks, and of the pre-update hook if the
-    /// library has one.
-    hooks: Option<Vec<usize>>,
-    collations: Option<usize>,
-    pub trace: Option<TraceLayout>,
+pub(super) struct BusyHandler {
+    pub callback: Option<unsafe extern "C" fn(*mut c_void, c_int) -> c_int>,
+    pub argument: *mut c_void,
+    /// Negative once the callback has returned 0 for the running statement.
+    pub call_count: c_int,
 }
 
 /// The arguments of `sqlite3_trace_v2`.
@@ -119,7 +100,7 @@ pub(super) struct Trace {
     pub argument: *mut c_void,
 }
 
-/// The byte offsets of the fields that a tracer needs.
+/// The byte offsets of fields in `struct sqlite3`.
 pub(super) struct TraceLayout {
     setter: TraceSetter,
     mask: usize,
@@ -136,6 +117,10 @@ pub(super) struct TraceLayout {
     start_time: usize,
     /// A [`VirtualTableState`].
     virtual_tables: usize,
+    /// A [`BusyHandler`].
+    busy_handler: usize,
+    /// An integer of milliseconds, which is 0 unless the busy handler is SQLite's own.
+    busy_timeout: usize,
     /// Set by `sqlite3_interrupt`. SQLite clears it only when no statement is running.
     pub interrupt: Option<Flag>,
 }
@@ -188,128 +173,32 @@ impl Flag {
 /// Only its address is used, and no connection calls it.
 extern "C" fn mark_field() {}
 
-impl Layout {
-    /// Fails only if the scratch connection does, as it can for lack of memory.
-    pub fn get() -> rusqlite::Result<&'static Self> {
-        if let Some(layout) = LAYOUT.get() {
-            return Ok(layout);
-        }
-        let layout = Self::locate_fields(&OwnedConnection::open_scratch()?)?;
-        Ok(LAYOUT.get_or_init(|| layout))
-    }
-
-    fn locate_fields(&OwnedConnection(scratch): &OwnedConnection) -> rusqlite::Result<Self> {
-        let (api, handle, marker) = (get_api(), scratch.as_ptr(), mark_field as *const c_void);
-        // SAFETY: SQLite allocates a connection with its own allocator, and zeroes it. Each read is
-        // within that allocation. No statement runs while a hook is set.
-        unsafe {
-            let offsets = (0..(api.msize)(handle.cast()) as usize / size_of::<usize>())
-                .map(|index| index * size_of::<usize>());
-            let locate_callback = |set_callback: &dyn Fn(*const c_void)| {
-                set_callback(marker);
-                let offset = offsets
-                    .clone()
-                    .find(|&offset| scratch.read_field::<usize>(offset) == marker.addr());
-                set_callback(null());
-                offset.filter(|&offset| scratch.read_field::<usize>(offset) == 0)
-            };
-            let [commit, rollback, update] = [api.commit_hook, api.rollback_hook, api.update_hook]
-                .map(|set_hook| {
-                    locate_callback(&|callback| _ = set_hook(handle, callback, null_mut()))
-                });
-            let busy_handler =
-                locate_callback(&|callback| _ = (api.busy_handler)(handle, callback, null_mut()));
-
-            let trace = TraceLayout::locate_fields(scratch, commit.unwrap_or(0))?;
-            let mut hooks = vec![commit, rollback, update];
-            if (api.compileoption_used)(c"ENABLE_PREUPDATE_HOOK".as_ptr()) != 0 {
-                // An extension cannot set this hook. Its callback is the second of the three words
-                // between the parser and the WAL hook.
-                let wal =
-                    locate_callback(&|callback| _ = (api.wal_hook)(handle, callback, null_mut()));
-                let distance = 2 * size_of::<usize>();
-                let offset = trace.as_ref().map(|trace| trace.parser + distance);
-                hooks.push(offset.filter(|offset| wal == Some(offset + distance)));
-            }
-
-            let mut layout = Self { hooks: hooks.into_iter().collect(), collations: None, trace };
-            // The table of collations precedes the busy handler.
-            layout.collations =
-                busy_handler.and_then(|offset| offset.checked_sub(size_of::<HashTable>()));
-            if !layout.can_read_collations(scratch)? {
-                layout.collations = None;
-            }
-            Ok(layout)
-        }
-    }
-
-    /// Returns whether [`Self::list_comparators`] sees a new collation, and then its replacement.
-    fn can_read_collations(&self, scratch: RawConnection) -> rusqlite::Result<bool> {
-        let Some(offset) = self.collations else { return Ok(false) };
-        let name = c"porthold_marker";
-        let marker = mark_field as *const c_void;
-        for argument in [5, 10] {
-            // SAFETY: no statement uses the collation, and the offset is within the connection.
-            let table = unsafe {
-                let code = (get_api().create_collation_v2)(
-                    scratch.as_ptr(),
-                    name.as_ptr(),
-                    SQLITE_UTF8,
-                    std::ptr::without_provenance_mut(argument),
-                    marker,
-                    null(),
-                );
-                if code != SQLITE_OK {
-                    return Err(scratch.get_error());
-                }
-                scratch.read_field::<HashTable>(offset)
-            };
-            let expected = BTreeSet::from([(marker.addr(), argument)]);
-            if !table.has_structure::<Collations>()?
-                || self.list_comparators(scratch, name.to_bytes()) != Some(expected)
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    /// Returns false only if `connection` is known to have no commit, rollback, update or pre-update hook.
-    pub fn may_have_hooks(&self, connection: RawConnection) -> bool {
-        // SAFETY: each offset is that of a pointer.
-        let is_set = |offset| unsafe { connection.read_field::<usize>(offset) } != 0;
-        self.hooks.as_ref().is_none_or(|offsets| offsets.iter().copied().any(is_set))
-    }
-
-    /// Returns the address and argument of each function of the collation `name`, if they can be read.
-    pub fn list_comparators(
-        &self,
-        connection: RawConnection,
-        name: &[u8],
-    ) -> Option<BTreeSet<(usize, usize)>> {
-        // SAFETY: the table's structure was checked, and this thread has the connection.
-        unsafe {
-            let table = connection.read_field::<HashTable>(self.collations?);
-            let collations = &*table.find_value::<Collations>(name)?;
-            let defined = collations.iter().filter(|collation| collation.compare != 0);
-            Some(defined.map(|collation| (collation.compare, collation.argument)).collect())
-        }
-    }
-}
-
 fn get_only_offset<T: Copy>(candidates: &[T]) -> Option<T> {
     <[_; 1]>::try_from(candidates).ok().map(|[offset]| offset)
 }
 
 impl TraceLayout {
-    /// Returns the layout if an earlier [`Layout::get`] has located it.
-    pub fn find() -> Option<&'static Self> {
-        LAYOUT.get()?.trace.as_ref()
+    /// Returns `None` if a field was not found. Fails only if the scratch connection does, as it can
+    /// for lack of memory.
+    pub fn get() -> rusqlite::Result<Option<&'static Self>> {
+        if let Some(layout) = LAYOUT.get() {
+            return Ok(layout.as_ref());
+        }
+        let layout = Self::locate_fields(&OwnedConnection::open_scratch()?)?;
+        Ok(LAYOUT.get_or_init(|| layout).as_ref())
     }
 
-    /// `length` is the offset of the commit hook, which only the parser follows.
-    fn locate_fields(scratch: RawConnection, length: usize) -> rusqlite::Result<Option<Self>> {
+    /// Returns the layout if an earlier [`Self::get`] has located it.
+    pub fn find() -> Option<&'static Self> {
+        LAYOUT.get()?.as_ref()
+    }
+
+    fn locate_fields(
+        &OwnedConnection(scratch): &OwnedConnection,
+    ) -> rusqlite::Result<Option<Self>> {
         let Some(setter) = get_trace_setter() else { return Ok(None) };
+        // The parser's field follows the commit hook's, and those of the trace precede it.
+        let length = Self::locate_commit_hook(scratch).unwrap_or(0);
         let list_offsets = |length, size| (0..length).step_by(size).collect::<Vec<usize>>();
         let [mut mask, mut callback, mut argument, mut running_count, mut reader_count] =
             [1, size_of::<usize>(), size_of::<usize>(), size_of::<c_int>(), size_of::<c_int>()]
@@ -369,7 +258,9 @@ impl TraceLayout {
         })?;
         let start_time = Self::locate_start_time(scratch, setter)?;
         let virtual_tables = Self::locate_virtual_tables(scratch)?;
+        let busy_fields = Self::locate_busy_fields(scratch);
         let create_layout = || {
+            let (busy_handler, busy_timeout) = busy_fields?;
             Some(Self {
                 setter,
                 mask: get_only_offset(&mask)?,
@@ -380,11 +271,44 @@ impl TraceLayout {
                 parser: parser?,
                 result_code: get_only_offset(&result_code)?,
                 virtual_tables: get_only_offset(&virtual_tables)?,
+                busy_handler,
+                busy_timeout,
                 interrupt,
                 start_time: start_time?,
             })
         };
         Ok(create_layout())
+    }
+
+    fn locate_commit_hook(scratch: RawConnection) -> Option<usize> {
+        let (set_hook, marker) = (get_api().commit_hook, mark_field as *const c_void);
+        // SAFETY: no statement runs while the hook is set.
+        unsafe {
+            set_hook(scratch.as_ptr(), marker, null_mut());
+            let offset = scratch.locate_value(marker.addr());
+            set_hook(scratch.as_ptr(), null(), null_mut());
+            offset
+        }
+    }
+
+    /// Returns the offsets of the busy handler and of the busy timeout.
+    fn locate_busy_fields(scratch: RawConnection) -> Option<(usize, usize)> {
+        const TIMEOUT_MARKER: c_int = 0x1234_5678;
+        let (api, handle, marker) = (get_api(), scratch.as_ptr(), mark_field as *const c_void);
+        // SAFETY: no statement runs while either is set. The handler's fields precede the timeout.
+        unsafe {
+            (api.busy_timeout)(handle, TIMEOUT_MARKER);
+            let timeout = scratch.locate_value(TIMEOUT_MARKER);
+            (api.busy_handler)(handle, marker, handle.cast());
+            let offsets = scratch.locate_value(marker.addr()).zip(timeout);
+            let offsets = offsets.filter(|&(handler, timeout)| {
+                handler + size_of::<BusyHandler>() <= timeout
+                    && scratch.read_field::<BusyHandler>(handler).argument == handle.cast()
+                    && scratch.read_field::<c_int>(timeout) == 0
+            });
+            (api.busy_timeout)(handle, 0);
+            offsets
+        }
     }
 
     /// Compares a statement at its first row, with and without profile events.
@@ -533,6 +457,29 @@ impl TraceLayout {
         let modules = self.get_virtual_table_state(connection).modules;
         // SAFETY: the table's structure was checked, and this thread has the connection.
         unsafe { Some(&raw mut (*modules.find_value::<Module>(name.to_bytes())?).methods) }
+    }
+
+    pub fn get_busy_timeout(&self, connection: RawConnection) -> Duration {
+        // SAFETY: the offset is that of an integer.
+        let timeout_ms = unsafe { connection.read_field::<c_int>(self.busy_timeout) };
+        Duration::from_millis(timeout_ms.try_into().unwrap_or(0))
+    }
+
+    pub fn get_busy_handler(&self, connection: RawConnection) -> BusyHandler {
+        // SAFETY: the offset is that of these fields.
+        unsafe { connection.read_field(self.busy_handler) }
+    }
+
+    /// Unlike `sqlite3_busy_handler`, it keeps the busy timeout.
+    ///
+    /// # Safety
+    ///
+    /// The callback accepts the argument, for as long as it is set.
+    pub unsafe fn set_busy_handler(&self, connection: RawConnection, handler: BusyHandler) {
+        // SAFETY: the offset is that of these fields, and this thread has the connection.
+        unsafe {
+            connection.as_ptr().byte_add(self.busy_handler).cast::<BusyHandler>().write(handler)
+        };
     }
 
     pub fn is_compiling(&self, connection: RawConnection) -> bool {
@@ -692,6 +639,20 @@ impl ProbeTable {
 }
 
 impl RawConnection {
+    /// Returns the first aligned offset at which the connection's structure has `value`.
+    ///
+    /// # Safety
+    ///
+    /// `T` is an integer.
+    unsafe fn locate_value<T: PartialEq>(self, value: T) -> Option<usize> {
+        // SAFETY: SQLite allocates a connection with its own allocator. Each read is within that allocation.
+        unsafe {
+            let count = (get_api().msize)(self.as_ptr().cast()) as usize / size_of::<T>();
+            let mut offsets = (0..count).map(|index| index * size_of::<T>());
+            offsets.find(|&offset| self.read_field::<T>(offset) == value)
+        }
+    }
+
     /// # Safety
     ///
     /// The connection's structure has an aligned `T` at `offset`.
@@ -704,10 +665,7 @@ impl RawConnection {
 #[test]
 fn locates_every_field_in_the_linked_sqlite() {
     super::register_vfs().unwrap();
-    let layout = Layout::get().unwrap();
-    assert!(layout.hooks.is_some() && layout.collations.is_some());
-    let trace = layout.trace.as_ref().unwrap();
-    assert!(trace.interrupt.is_some());
+    assert!(TraceLayout::get().unwrap().unwrap().interrupt.is_some());
 }
 
 #[test]
@@ -735,7 +693,6 @@ fn locates_the_trace_fields_after_an_automatic_extension_began_a_transaction() {
     super::register_vfs().unwrap();
     let connection = OwnedConnection::open_scratch().unwrap();
     connection.0.query_rows(c"BEGIN", |_| {}).unwrap();
-    assert!(
-        Layout::locate_fields(&connection.clear_host_state().unwrap()).unwrap().trace.is_some()
-    );
+    let connection = connection.clear_host_state().unwrap();
+    assert!(TraceLayout::locate_fields(&connection).unwrap().is_some());
 }

@@ -9,8 +9,8 @@ use rusqlite::ffi::{SQLITE_BUSY, SQLITE_OK, SQLITE_TXN_WRITE, sqlite3_file, sqli
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
+use super::keyword::split_keyword;
 use super::private_state::TraceLayout;
-use super::script::split_keyword;
 use crate::error::{VfsError, VfsResult};
 use crate::options::ATTACH_REMEDY;
 

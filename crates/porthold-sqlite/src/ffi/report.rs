@@ -71,7 +71,9 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::TooLarge(_) => SQLITE_FULL,
         VfsError::EarlierCommit { code, .. } => *code,
         VfsError::IncompleteImage(_) | VfsError::UncommittedPages => SQLITE_IOERR_READ,
-        VfsError::PendingRollback | VfsError::UnreportedRollback(_) => SQLITE_IOERR_WRITE,
+        VfsError::PendingRollback | VfsError::UnreportedRollback(_) | VfsError::LostBase(_) => {
+            SQLITE_IOERR_WRITE
+        }
         VfsError::Refused(_) | VfsError::RefusedSync(_) | VfsError::Cluster(_) => code,
     };
     let reason = match error {

@@ -2,39 +2,14 @@
 
 use std::borrow::Cow;
 use std::ffi::{CStr, CString, c_int};
-use std::ptr::{NonNull, null, null_mut};
-use std::rc::Rc;
+use std::ptr::{null, null_mut};
 
 use rusqlite::ffi::{
-    SQLITE_DONE, SQLITE_NOMEM, SQLITE_OK, SQLITE_RANGE, SQLITE_ROW, sqlite3_stmt, sqlite3_value,
+    SQLITE_DONE, SQLITE_NOMEM, SQLITE_OK, SQLITE_ROW, sqlite3_stmt, sqlite3_value,
 };
 
 use super::api::{borrow_text, get_api};
 use super::connection::{RawConnection, create_sql_error};
-
-/// A copy of an SQL value.
-pub(crate) struct OwnedValue(NonNull<sqlite3_value>);
-
-// SAFETY: a copy refers to no connection.
-unsafe impl Send for OwnedValue {}
-
-impl OwnedValue {
-    /// # Safety
-    ///
-    /// `value` is an argument of a running SQL function.
-    pub(super) unsafe fn new(value: *mut sqlite3_value) -> rusqlite::Result<Self> {
-        // SAFETY: guaranteed by the caller.
-        let copy = NonNull::new(unsafe { (get_api().value_dup)(value) });
-        copy.map(Self).ok_or_else(|| create_sql_error(SQLITE_NOMEM, "cannot copy an argument"))
-    }
-}
-
-impl Drop for OwnedValue {
-    fn drop(&mut self) {
-        // SAFETY: `sqlite3_value_dup` returned the value.
-        unsafe { (get_api().value_free)(self.0.as_ptr()) };
-    }
-}
 
 /// The first statement of a script. It is reset whenever it is not running.
 pub(super) struct Statement {
@@ -42,7 +17,7 @@ pub(super) struct Statement {
     /// Null for text that has only spaces and comments.
     handle: *mut sqlite3_stmt,
     /// The length of its text in the script.
-    text_length: usize,
+    pub text_length: usize,
 }
 
 impl Statement {
@@ -66,28 +41,34 @@ impl Statement {
         self.handle
     }
 
-    fn get_parameter_count(&self) -> usize {
+    pub fn get_parameter_count(&self) -> usize {
         // SAFETY: the statement is prepared or null.
         unsafe { (get_api().bind_parameter_count)(self.handle) as usize }
     }
 
+    /// Sets the parameters, from the first on.
+    ///
+    /// # Safety
+    ///
+    /// `arguments` are those of a running SQL function.
+    pub unsafe fn bind_arguments(&self, arguments: &[*mut sqlite3_value]) -> rusqlite::Result<()> {
+        for (index, &argument) in (1 as c_int..).zip(arguments) {
+            // SAFETY: a statement with parameters is prepared and reset, and SQLite copies the value.
+            if unsafe { (get_api().bind_value)(self.handle, index, argument) } != SQLITE_OK {
+                return Err(self.connection.get_error());
+            }
+        }
+        Ok(())
+    }
+
     /// Runs the statement to its end.
-    pub fn execute(
-        &self,
-        arguments: &[OwnedValue],
-        mut read_row: impl FnMut(&Row),
-    ) -> rusqlite::Result<()> {
+    pub fn execute(&self, mut read_row: impl FnMut(&Row)) -> rusqlite::Result<()> {
         if self.handle.is_null() {
             return Ok(());
         }
         let api = get_api();
-        // SAFETY: the statement is prepared and reset, and SQLite copies each value.
+        // SAFETY: the statement is prepared and reset.
         unsafe {
-            for (index, argument) in (1 as c_int..).zip(arguments) {
-                if (api.bind_value)(self.handle, index, argument.0.as_ptr()) != SQLITE_OK {
-                    return Err(self.connection.get_error());
-                }
-            }
             let result = loop {
                 match (api.step)(self.handle) {
                     SQLITE_ROW => read_row(&Row(self.handle)),
@@ -128,12 +109,10 @@ impl Row {
 }
 
 /// One row of `EXPLAIN`.
-#[derive(PartialEq, Eq, Hash)]
 pub(super) struct Instruction {
     pub opcode: String,
     /// P1, P2, P3 and P5.
     pub operands: [i64; 4],
-    pub p4: String,
 }
 
 impl RawConnection {
@@ -146,7 +125,7 @@ impl RawConnection {
     /// Runs the first statement of `sql`.
     pub fn query_rows(self, sql: &CStr, read_row: impl FnMut(&Row)) -> rusqlite::Result<()> {
         // SAFETY: the statement is dropped here.
-        unsafe { Statement::prepare(self, sql) }?.execute(&[], read_row)
+        unsafe { Statement::prepare(self, sql) }?.execute(read_row)
     }
 
     /// Runs `pragma`, which has no NUL, on `schema`, and discards its rows.
@@ -187,41 +166,12 @@ impl RawConnection {
         // SAFETY: the statement is dropped here.
         let statement = unsafe { Statement::prepare(self, &sql) }?;
         let mut instructions = Vec::new();
-        statement.execute(&[], |row| {
+        statement.execute(|row| {
             instructions.push(Instruction {
                 opcode: row.get_text(1).into(),
                 operands: [2, 3, 4, 6].map(|column| row.get_integer(column)),
-                p4: row.get_text(5).into(),
             });
         })?;
         Ok((instructions, statement.text_length - PREFIX.len()))
     }
-}
-
-/// Runs each statement of `script` with as many of the next `arguments` as it has parameters, and
-/// discards the rows. `prepare` returns the first statement of the rest of the script.
-pub(super) fn execute_statements(
-    mut script: &CStr,
-    arguments: &[OwnedValue],
-    mut prepare: impl FnMut(&CStr) -> rusqlite::Result<Rc<Statement>>,
-) -> rusqlite::Result<()> {
-    let mut parameter_count = 0;
-    while !script.is_empty() && parameter_count <= arguments.len() {
-        let statement = prepare(script)?;
-        let first_index = parameter_count;
-        parameter_count += statement.get_parameter_count();
-        if let Some(arguments) = arguments.get(first_index..parameter_count) {
-            statement.execute(arguments, |_| {})?;
-        }
-        script = &script[statement.text_length..];
-    }
-    if parameter_count != arguments.len() {
-        let bound = if script.is_empty() { "" } else { "at least " };
-        let text = format!(
-            "the script has {bound}{parameter_count} parameters, but {} arguments were given",
-            arguments.len()
-        );
-        return Err(create_sql_error(SQLITE_RANGE, text));
-    }
-    Ok(())
 }

@@ -7,9 +7,9 @@ use rusqlite::ffi::{SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt};
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::get_state_for_release;
+use super::keyword::split_keyword;
 use super::open_file::OpenFile;
 use super::refusals::is_serialize_statement;
-use super::script::split_keyword;
 use super::statement::Instruction;
 use crate::error::{VfsError, VfsResult};
 
@@ -61,7 +61,12 @@ impl StatementStart {
                 return Ok(());
             }
             return Err(error);
-        } else if !self.may_use_database {
+        }
+        if state.session.get_dependency().is_some() {
+            // SAFETY: guaranteed by the caller.
+            unsafe { state.check_pending_start(self.statement) }?;
+        }
+        if !self.may_use_database {
             return Ok(());
         }
         let (connection, is_locked) =

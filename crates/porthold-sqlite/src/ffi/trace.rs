@@ -20,6 +20,7 @@ use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
 use super::file::find_file;
 use super::fork::is_forked;
+use super::lock_wait::cancel_lock_wait;
 use super::private_state::{Flag, Trace, TraceLayout};
 use super::report::report_error;
 use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
@@ -330,6 +331,8 @@ impl Tracer {
                 self.complete_refusal(refusal);
             }
             let end = StatementEnd { connection, layout, statement };
+            self.list_files().for_each(|file| cancel_lock_wait(file));
+            self.list_files().for_each(|file| end.check_pending_error(file));
             self.list_files().for_each(|file| end.reset_busy_write(file));
             self.list_files().for_each(|file| end.end_uncommitted_write(file));
             end.end_failed_release();

@@ -40,7 +40,7 @@ impl AbortStatement {
         let Self(connection, statement) = self;
         if !connection.is_autocommit() {
             connection.interrupt_statements();
-            statement.execute(&[], |_| {}).expect_err("VACUUM fails in a transaction");
+            statement.execute(|_| {}).expect_err("VACUUM fails in a transaction");
         }
     }
 }

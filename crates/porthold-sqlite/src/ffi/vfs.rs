@@ -1,11 +1,8 @@
 //! The `sqlite3_vfs` object. Files other than Porthold databases go to the default VFS: a
 //! connection opens its temporary files, attached files and `VACUUM INTO` targets through its own.
 
-use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use rusqlite::ffi::{
     SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_OK, SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_MAIN_JOURNAL,
@@ -19,7 +16,6 @@ use super::refusals::MULTIPLE_DATABASES_REASON;
 use super::report::report_error;
 use crate::error::VfsError;
 use crate::layout::derive_database_name;
-use crate::write_lock::{Ticket, WriteLock};
 
 pub(super) const VFS_NAME: &CStr = c"porthold";
 /// Starts the path of a database and of its journals. The default VFS's paths start with `/`.
@@ -27,30 +23,6 @@ const PATH_PREFIX: &str = "porthold:";
 /// A URI with one of these is meant for this VFS. The others name local files.
 const DATABASE_PARAMETERS: [&CStr; 7] =
     [c"vfs", c"dir", c"cluster", c"address", c"node", c"handle", c"role"];
-
-struct LockAttempt {
-    lock: Arc<WriteLock>,
-    ticket: Ticket,
-    /// Whether the busy handler has slept since, which it does only before another attempt.
-    has_waited: bool,
-}
-
-thread_local! {
-    /// The lock that this thread last failed to take. SQLite's busy handler sleeps next.
-    static CONTENDED_LOCK: RefCell<Option<LockAttempt>> = const { RefCell::new(None) };
-}
-
-pub(super) fn set_contended_lock(lock: Arc<WriteLock>, ticket: Ticket) {
-    // In an exit handler the thread's locals are destroyed, and the busy handler only sleeps.
-    let attempt = LockAttempt { lock, ticket, has_waited: false };
-    let _ = CONTENDED_LOCK.try_with(|contended| contended.replace(Some(attempt)));
-}
-
-/// Returns the ticket of this thread's last attempt at `lock`, if the busy handler is repeating it.
-pub(super) fn take_retry_ticket(lock: &Arc<WriteLock>) -> Option<Ticket> {
-    let attempt = CONTENDED_LOCK.try_with(RefCell::take).ok()??;
-    (attempt.has_waited && Arc::ptr_eq(&attempt.lock, lock)).then_some(attempt.ticket)
-}
 
 /// Registers the VFS, not as the default. Call it once.
 pub(super) fn register_vfs_object() -> c_int {
@@ -71,7 +43,6 @@ pub(super) fn register_vfs_object() -> c_int {
             xDelete: Some(delete_file),
             xAccess: Some(check_access),
             xFullPathname: Some(resolve_path),
-            xSleep: Some(sleep_or_wait),
             ..*default
         };
         (api.vfs_register)(Box::into_raw(Box::new(vfs)), 0)
@@ -194,17 +165,4 @@ unsafe extern "C" fn check_access(
         *is_accessible = 0;
     }
     SQLITE_OK
-}
-
-/// Waits for the write lock, for at most the requested time, if that is what SQLite sleeps for.
-unsafe extern "C" fn sleep_or_wait(_: *mut sqlite3_vfs, microseconds: c_int) -> c_int {
-    let duration = Duration::from_micros(microseconds.max(0) as u64);
-    match CONTENDED_LOCK.try_with(RefCell::take).ok().flatten() {
-        Some(attempt) if !attempt.has_waited => {
-            attempt.lock.wait_for_turn(attempt.ticket, duration);
-            CONTENDED_LOCK.set(Some(LockAttempt { has_waited: true, ..attempt }));
-        }
-        _ => std::thread::sleep(duration),
-    }
-    microseconds
 }

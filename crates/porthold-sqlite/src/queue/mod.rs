@@ -1,17 +1,14 @@
 //! The writer queue: many clients share the write lock, with group commit and no fetch under it.
 //!
-//! One thread (`writer`) runs each transaction in SQLite, on top of the earlier ones that are not
-//! durable yet. A task (`committer`) turns each group of them into one commit, and replies once it
-//! is durable (invariant 7). A transaction that misses the cache is rolled back, and queued again
-//! when its page has arrived (`fetcher`).
+//! One thread (`writer`) runs a group of transactions in SQLite for each hold of the lock, and commits
+//! them together. Another replies once that commit is durable (invariant 7). A transaction that misses
+//! the cache is rolled back, and queued again when its page has arrived (`fetcher`).
 
-mod committer;
 mod fetcher;
 mod job;
 mod writer;
 
 use std::cell::Cell;
-use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -21,16 +18,17 @@ use porthold_core::{Deadline, Error, Lsn};
 use rusqlite::{Connection, TransactionState};
 use tokio::sync::{Semaphore, oneshot};
 
-use self::job::{Job, TypedWork};
-use self::writer::{Message, run_writer};
+use self::job::{Job, Replies, TypedWork};
+use self::writer::{Message, Writer};
 use crate::ffi::{self, QueueConnection};
+use crate::store::run_with_thread_locals;
 use crate::{Database, Result};
 
 /// The most transactions between submission and reply. Further callers wait.
 const MAX_JOB_COUNT: usize = 16_384;
 /// SQLite's own cache only repeats the shared one, and is faster if it fits the CPU's L2 cache
 /// (journal/design/sqlite-writer-queue.md).
-const CACHE_SIZE_PRAGMA: &CStr = c"PRAGMA main.cache_size=48";
+const CACHE_SIZE_PRAGMA: &str = "PRAGMA main.cache_size=48";
 
 thread_local! {
     /// Whether a writer may be waiting for this thread: it is the writer's, or is sending a reply.
@@ -83,13 +81,13 @@ impl Drop for StopGuard {
 /// outcome. If a transaction's function drops it, they finish in the background.
 /// Other connections can still write: they take turns with the queue.
 pub struct WriterQueue {
-    database: Database,
+    _database: Database,
     timeout: Duration,
     /// Bounded by `capacity`.
     messages: mpsc::Sender<Message>,
     capacity: Arc<Semaphore>,
     counters: Arc<Counters>,
-    /// Dropped after `database`, so that no task of the compute drops its last handle.
+    /// Dropped after `_database`, so that no task of the compute drops its last handle.
     thread: Option<(JoinHandle<()>, Arc<StopGuard>)>,
 }
 
@@ -102,31 +100,29 @@ impl WriterQueue {
     /// If the connection is read-only, in a transaction, or not to a Porthold database, or if the
     /// schema cannot be read.
     pub fn start(connection: Connection) -> Result<Self> {
-        Self::start_thread(QueueConnection::new(connection))
-    }
-
-    pub(crate) fn start_thread(connection: QueueConnection) -> Result<Self> {
+        let connection = QueueConnection(connection);
         let database = connection.get_database()?;
         let options = connection.with_session(|session| session.options);
-        if options.is_read_only || !connection.is_autocommit() {
+        if options.is_read_only || !connection.0.is_autocommit() {
             let text = "a writer queue needs a writable connection with no open transaction";
             return Err(Error::Invalid(text.into()).into());
         }
-        connection.execute_script(CACHE_SIZE_PRAGMA, &[])?;
+        connection.0.execute_batch(CACHE_SIZE_PRAGMA)?;
         let (messages, receiver) = mpsc::channel();
         let counters = Arc::<Counters>::default();
         let arguments = (database.store().clone(), messages.clone(), counters.clone());
-        let thread = std::thread::Builder::new()
-            .name("porthold-writer".into())
-            .spawn(move || {
-                let (store, sender, counters) = arguments;
-                IS_QUEUE_CONTEXT.set(true);
-                run_writer(&connection, &store, &counters, (sender, receiver));
-            })
-            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        let (replies, pending_replies) = mpsc::channel();
+        let replier = spawn_thread("porthold-replier", || {
+            pending_replies.into_iter().for_each(Replies::send_all);
+        })?;
+        let thread = spawn_thread("porthold-writer", move || {
+            let (store, sender, counters) = arguments;
+            Writer::new(&connection, &store, &counters, (sender, receiver), replies).serve_jobs();
+            let _ = replier.join();
+        })?;
         let stop_guard = Arc::new(StopGuard(messages.clone()));
         Ok(Self {
-            database,
+            _database: database,
             timeout: options.timeout,
             messages,
             capacity: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
@@ -156,30 +152,19 @@ impl WriterQueue {
         let stop_guard = self.thread.as_ref().map(|(_, stop_guard)| stop_guard.clone());
         let run_transaction = move |connection: &QueueConnection| {
             let _captured = &stop_guard;
-            let value = transaction(connection.get_linked())?;
-            if writes_other_database(connection.get_linked()) {
+            let value = transaction(&connection.0)?;
+            if writes_other_database(&connection.0) {
                 connection
                     .with_session(|session| session.pipeline_mut().writes_other_database = true);
             }
             Ok(value)
         };
-        self.submit_job(self.timeout, run_transaction).await
-    }
-
-    /// Like [`Self::execute`]. After `timeout`, or a drop of the queue, the transaction is not run again.
-    /// It must write only the main database.
-    pub(crate) async fn submit_job<T: Send + 'static>(
-        &self,
-        timeout: Duration,
-        transaction: impl FnMut(&QueueConnection) -> rusqlite::Result<T> + Send + 'static,
-    ) -> Result<Committed<T>> {
         ffi::check_process()?;
-        let deadline = Deadline::now() + timeout;
+        let deadline = Deadline::now() + self.timeout;
         // Every holder of a permit has a deadline, which bounds this wait.
         let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
         let (sender, reply) = oneshot::channel();
-        let job =
-            Job::new(Box::new(TypedWork::new(transaction, sender)), deadline, timeout, permit);
+        let job = Job::new(Box::new(TypedWork::new(run_transaction, sender)), deadline, permit);
         // A stopped writer drops the job, and with it the sender.
         let _ = self.messages.send(Message::Run(job));
         match reply.await {
@@ -199,7 +184,8 @@ impl WriterQueue {
         T: Send + 'static,
         Function: FnMut(&Connection) -> rusqlite::Result<T> + Send + 'static,
     {
-        self.database.store().block_on(self.execute(transaction))
+        let reply = tokio::task::unconstrained(self.execute(transaction));
+        run_with_thread_locals(|| pollster::block_on(reply))
     }
 
     /// Returns the queue's counters.
@@ -224,6 +210,14 @@ impl Drop for WriterQueue {
         drop(stop_guard);
         let _ = thread.join();
     }
+}
+
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
+    let thread = std::thread::Builder::new().name(name.into()).spawn(|| {
+        IS_QUEUE_CONTEXT.set(true);
+        run();
+    });
+    Ok(thread.map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?)
 }
 
 /// Returns whether `connection` has a write transaction on a database other than `main`.

@@ -12,14 +12,15 @@ use rusqlite::types::Value;
 use crate::fixture::*;
 
 const STEP_COUNT: usize = 400;
-const SCHEMA: &str = "CREATE TABLE a (id INTEGER PRIMARY KEY, number INTEGER UNIQUE, text TEXT);
+pub const SCHEMA: &str =
+    "CREATE TABLE a (id INTEGER PRIMARY KEY, number INTEGER UNIQUE, text TEXT);
     CREATE TABLE b (key TEXT PRIMARY KEY, number INTEGER, text TEXT) WITHOUT ROWID";
-const CONTENTS: &str = "SELECT * FROM a UNION ALL SELECT * FROM b
+pub const CONTENTS: &str = "SELECT * FROM a UNION ALL SELECT * FROM b
     UNION ALL SELECT name, rootpage, sql FROM sqlite_schema ORDER BY 1";
 
-type Rows = Vec<Vec<Value>>;
+pub type Rows = Vec<Vec<Value>>;
 
-fn query_rows(connection: &Connection, sql: &str) -> rusqlite::Result<Rows> {
+pub fn query_rows(connection: &Connection, sql: &str) -> rusqlite::Result<Rows> {
     let mut statement = connection.prepare(sql)?;
     let column_count = statement.column_count();
     statement
@@ -27,11 +28,11 @@ fn query_rows(connection: &Connection, sql: &str) -> rusqlite::Result<Rows> {
         .collect()
 }
 
-fn run_statement(connection: &Connection, sql: &str) -> Result<Rows, String> {
+pub fn run_statement(connection: &Connection, sql: &str) -> Result<Rows, String> {
     query_rows(connection, sql).map_err(|error| error.to_string())
 }
 
-fn generate_data_statement(random: &mut StdRng) -> String {
+pub fn generate_data_statement(random: &mut StdRng) -> String {
     let (id, number) = (random.random_range(0..400), random.random_range(0..2_000));
     let count = random.random_range(1..60);
     let length = [10, 200, 3_000, 20_000].choose(random).unwrap();
@@ -183,9 +184,13 @@ fn run_burst(
     }
 }
 
+pub fn list_seeds(default_range: &str) -> std::ops::Range<u64> {
+    let seeds = std::env::var("PORTHOLD_SQLITE_SEEDS").unwrap_or(default_range.into());
+    let (first, end) = seeds.split_once("..").expect("PORTHOLD_SQLITE_SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 #[test]
 fn matches_a_plain_file() {
-    let seeds = std::env::var("PORTHOLD_SQLITE_SEEDS").unwrap_or("0..12".into());
-    let (first, end) = seeds.split_once("..").expect("PORTHOLD_SQLITE_SEEDS is FIRST..END");
-    (first.parse().unwrap()..end.parse().unwrap()).for_each(run_seed);
+    list_seeds("0..12").for_each(run_seed);
 }

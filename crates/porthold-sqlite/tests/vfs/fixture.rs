@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, LogBatch, Lsn};
 use porthold_embed::{BlockingCompute, Compute, ComputeConfig};
 use porthold_memory::{MemoryLog, MemoryPages};
@@ -135,6 +136,18 @@ pub fn create_sql_runner(connection: &Connection) {
 /// Tells the appends of a SQLite commit, which rewrites the superblock, from the compute's own.
 pub fn is_commit(batch: &LogBatch) -> bool {
     batch.bytes.len() > 100
+}
+
+/// Waits for the metric `name`, which is omitted while the sequencer is busy.
+pub fn get_metric(node: &Node, name: &str) -> u64 {
+    let mut value = None;
+    wait_until(|| {
+        let mut registry = Registry::new();
+        node.database.compute().collect_metrics(&mut registry);
+        value = registry.get(name).copied();
+        value.is_some()
+    });
+    value.unwrap() as u64
 }
 
 pub fn query_value<T: FromSql>(connection: &Connection, sql: &str) -> T {

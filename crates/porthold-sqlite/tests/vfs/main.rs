@@ -1,9 +1,11 @@
 //! The VFS and the writer queue, on in-memory services.
 
 mod commit_timing;
+mod concurrent_differential;
 mod differential;
 mod files;
 mod fixture;
+mod group_commit;
 mod interrupts;
 mod prefetch;
 mod queue;

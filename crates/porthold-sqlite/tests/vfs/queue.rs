@@ -74,6 +74,25 @@ fn miss_does_not_hold_the_write_lock() {
 }
 
 #[test]
+fn transaction_restarts_once_for_each_uncached_page() {
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(1_000);
+    // A read of a few bytes for a commit then leaves its page uncached.
+    let primary = cluster.start_node("bank", LARGE_CACHE_BYTES, |config| {
+        config.cache.whole_fetches_per_second = 0;
+        config.cache.readahead = false;
+    });
+    let primary = primary.promote();
+    let queue = WriterQueue::start(primary.connect()).unwrap();
+    queue.execute_blocking(|connection| deposit(connection, 0, 1)).unwrap();
+    let initial_count = queue.get_counters().restart_count;
+    for id in [200, 400, 600, 800] {
+        queue.execute_blocking(move |connection| deposit(connection, id, 1)).unwrap();
+    }
+    assert_eq!(queue.get_counters().restart_count - initial_count, 4);
+}
+
+#[test]
 fn transaction_larger_than_the_cache_completes() {
     let cluster = Cluster::new();
     let primary = cluster.start_node("bank", 256 << 10, |_| {}).promote();

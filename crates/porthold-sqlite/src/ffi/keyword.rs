@@ -2,7 +2,7 @@
 
 /// Returns the first keyword of `sql` in upper case, which is empty if there is no statement, and
 /// the text after it. Whatever else precedes the keyword is white space or a syntax error.
-pub(in crate::ffi) fn split_keyword(mut sql: &[u8]) -> (String, &[u8]) {
+pub(super) fn split_keyword(mut sql: &[u8]) -> (String, &[u8]) {
     loop {
         sql = match sql {
             [b'-', b'-', rest @ ..] => skip_past(rest, b"\n"),

@@ -1,0 +1,235 @@
+//! `porthold_execute`: runs a script as one plain transaction on the caller's connection.
+//!
+//! The script is compiled before it takes the write lock, and no call of the application comes
+//! between its statements, so it holds the lock for as short a time as SQLite allows.
+
+use std::ffi::CStr;
+use std::time::Instant;
+
+use porthold_core::{Error, Lsn};
+use rusqlite::ErrorCode;
+use rusqlite::ffi::{SQLITE_ERROR, SQLITE_RANGE, sqlite3_value};
+
+use super::connection::{RawConnection, create_sql_error};
+use super::functions::Call;
+use super::keyword::split_keyword;
+use super::report::add_vfs_reason;
+use super::statement::Statement;
+use super::transaction::AbortStatement;
+use crate::Result;
+use crate::error::VfsError;
+use crate::store::POLL_INTERVAL;
+
+/// The pragmas whose effect commits or rolls back with the transaction.
+const TRANSACTIONAL_PRAGMAS: [&str; 3] = ["USER_VERSION", "APPLICATION_ID", "DEFER_FOREIGN_KEYS"];
+/// These statements do not change how a later one compiles. A comment has the empty keyword.
+const DATA_KEYWORDS: [&str; 8] =
+    ["", "INSERT", "UPDATE", "DELETE", "REPLACE", "SELECT", "WITH", "VALUES"];
+/// Bounds the memory of the statements that are compiled ahead.
+const MAX_COMPILED_COUNT: usize = 64;
+
+/// Returns the transaction's token once it is durable.
+pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
+    if call.options.is_read_only {
+        return Err(Error::ReadOnly { primary: None }.into());
+    }
+    // The caller could not see the commit.
+    if call.snapshot_lsn.is_some()
+        || call.with_file(|file| file.session.is_lock_reserved)
+        || !call.connection.is_autocommit()
+    {
+        let text = "porthold_execute must be a statement of its own, outside a transaction";
+        return Err(VfsError::Refused(text.into()).into());
+    }
+    let mut script = Script::new(call.connection, call.get_text("script")?, &call.values[1..]);
+    let result = run_transaction(call, &mut script);
+    roll_back_transaction(call, script.abort_statement.take());
+    let token = call.with_file(|file| {
+        let session = &mut file.session;
+        session.is_lock_reserved = false;
+        session.release_lock();
+        // An error may have been caused by a commit that is not durable.
+        let token = session.wait_for_base().map(|()| session.get_view_lsn());
+        session.forget_base();
+        token
+    })?;
+    result?;
+    call.report_commit(token)
+}
+
+/// The statements of a script that have not run.
+pub(super) struct Script<'a> {
+    connection: RawConnection,
+    /// They have their arguments, and precede `text`.
+    statements: Vec<Statement>,
+    text: &'a CStr,
+    arguments: &'a [*mut sqlite3_value],
+    /// The parameters of the statements before `text`.
+    parameter_count: usize,
+    /// Kept ready, since nothing can be compiled after a failed allocation.
+    abort_statement: Option<AbortStatement>,
+}
+
+impl<'a> Script<'a> {
+    fn new(connection: RawConnection, text: &'a CStr, arguments: &'a [*mut sqlite3_value]) -> Self {
+        let statements = Vec::new();
+        Self { connection, statements, text, arguments, parameter_count: 0, abort_statement: None }
+    }
+
+    fn prepare_statement(&self, sql: &CStr) -> rusqlite::Result<Statement> {
+        // SAFETY: the statement is dropped during the call, on this thread.
+        unsafe { Statement::prepare(self.connection, sql) }
+    }
+
+    fn prepare_abort(&mut self) -> rusqlite::Result<()> {
+        // SAFETY: as in `prepare_statement`.
+        self.abort_statement = Some(unsafe { AbortStatement::prepare(self.connection) }?);
+        Ok(())
+    }
+
+    /// Compiles the next statement, and binds as many of the next arguments as it has parameters.
+    fn compile_next(&mut self) -> rusqlite::Result<Statement> {
+        check_statement_kind(self.text.to_bytes())?;
+        let statement = self.prepare_statement(self.text)?;
+        let text = &self.text[statement.text_length..];
+        let parameter_count = self.parameter_count + statement.get_parameter_count();
+        let argument_count = self.arguments.len();
+        if parameter_count > argument_count || text.is_empty() && parameter_count < argument_count {
+            let bound = if text.is_empty() { "" } else { "at least " };
+            let message = format!(
+                "the script has {bound}{parameter_count} parameters, but {argument_count} arguments \
+                 were given"
+            );
+            return Err(create_sql_error(SQLITE_RANGE, message));
+        }
+        // SAFETY: the arguments are those of the running call.
+        unsafe {
+            statement.bind_arguments(&self.arguments[self.parameter_count..parameter_count])
+        }?;
+        self.text = text;
+        self.parameter_count = parameter_count;
+        Ok(statement)
+    }
+
+    /// Compiles the leading statements that only read and write rows.
+    fn compile_ahead(&mut self) -> rusqlite::Result<()> {
+        while !self.text.is_empty()
+            && self.statements.len() < MAX_COMPILED_COUNT
+            && DATA_KEYWORDS.contains(&split_keyword(self.text.to_bytes()).0.as_str())
+        {
+            match self.compile_next() {
+                Ok(statement) => self.statements.push(statement),
+                // It may compile once the connection has read the newest schema.
+                Err(error) if error.sqlite_extended_error_code() == Some(SQLITE_ERROR) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs every statement, and discards the rows.
+    fn execute_statements(&mut self) -> rusqlite::Result<()> {
+        for statement in &self.statements {
+            check_transaction_is_open(self.connection)?;
+            statement.execute(|_| {})?;
+        }
+        // SQLite reloads a changed schema only as a statement runs, so a valid one could fail to compile.
+        if !self.text.is_empty()
+            && let Err(error) = self.connection.begin_read(c"main")
+            && error.sqlite_error_code() != Some(ErrorCode::AuthorizationForStatementDenied)
+        {
+            return Err(error);
+        }
+        while !self.text.is_empty() {
+            check_transaction_is_open(self.connection)?;
+            self.compile_next()?.execute(|_| {})?;
+            // The statement may have expired it, as `CREATE INDEX` does.
+            self.prepare_abort()?;
+        }
+        check_transaction_is_open(self.connection)
+    }
+}
+
+fn run_transaction(call: &Call<'_>, script: &mut Script<'_>) -> Result<()> {
+    script.compile_ahead().map_err(add_vfs_reason)?;
+    script.prepare_abort()?;
+    let commit_statement = script.prepare_statement(c"COMMIT")?;
+    // `BEGIN IMMEDIATE` would wait for `busy_timeout` instead, and write every attached database.
+    script.prepare_statement(c"BEGIN")?.execute(|_| {})?;
+    reserve_write_lock(call)?;
+    script.execute_statements().map_err(add_vfs_reason)?;
+    // Another database must not commit what it has copied from a commit that may be lost.
+    let has_attached_database = call.connection.has_attached_database();
+    call.with_file(|file| match file.session.is_writing() && !has_attached_database {
+        true => Ok(()),
+        false => file.session.wait_for_base(),
+    })?;
+    let result = commit_statement.execute(|_| {});
+    call.connection.get_commit_outcome(result.map_err(add_vfs_reason))
+}
+
+/// Waits for the write lock, for at most the connection's `timeout_ms`.
+fn reserve_write_lock(call: &Call<'_>) -> Result<()> {
+    let deadline = Instant::now() + call.options.timeout;
+    call.with_file(|file| file.session.check_lease())?;
+    loop {
+        call.check_interrupt()?;
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        if call.with_file(|file| file.session.poll_lock(timeout.min(POLL_INTERVAL)))? {
+            call.with_file(|file| file.session.is_lock_reserved = true);
+            return Ok(());
+        } else if timeout.is_zero() {
+            return Err(call.database.store().create_timeout_error("write-lock").into());
+        }
+    }
+}
+
+/// An authorizer can also turn `BEGIN` into a statement that does nothing.
+fn check_transaction_is_open(connection: RawConnection) -> rusqlite::Result<()> {
+    if connection.is_autocommit() {
+        let text = "a script must not end its transaction, as ROLLBACK does";
+        return Err(create_sql_error(SQLITE_ERROR, text));
+    }
+    Ok(())
+}
+
+/// Ends the script's transaction, if it is still open.
+fn roll_back_transaction(call: &Call<'_>, abort_statement: Option<AbortStatement>) {
+    let connection = call.connection;
+    if connection.is_autocommit() {
+        if call.with_file(|file| file.session.get_snapshot_lsn()).is_some() {
+            connection.release_leaked_lock(call.schema);
+        }
+        return;
+    }
+    // The connection's state tells whether it took effect, and its result does not.
+    let _ = connection.query_rows(c"ROLLBACK", |_| {});
+    if let Some(statement) = abort_statement {
+        statement.abort_transaction();
+    }
+    if !connection.force_rollback() {
+        call.with_file(|file| file.is_rollback_pending = true);
+        connection.flush_page_cache();
+    }
+}
+
+/// Refuses a statement whose effect would not commit or roll back with the others.
+fn check_statement_kind(sql: &[u8]) -> rusqlite::Result<()> {
+    let (keyword, rest) = split_keyword(sql);
+    let remedy = match keyword.as_str() {
+        "BEGIN" | "COMMIT" | "END" => "it is one transaction already",
+        "PRAGMA" if is_transactional_pragma(rest) => return Ok(()),
+        "PRAGMA" | "ATTACH" | "DETACH" | "EXPLAIN" => "run it on the connection, before the call",
+        _ => return Ok(()),
+    };
+    Err(create_sql_error(SQLITE_ERROR, format!("a script must not contain {keyword}: {remedy}")))
+}
+
+fn is_transactional_pragma(text: &[u8]) -> bool {
+    let (mut name, mut rest) = split_keyword(text);
+    if rest.starts_with(b".") {
+        (name, rest) = split_keyword(rest);
+    }
+    TRANSACTIONAL_PRAGMAS.contains(&name.as_str())
+        && matches!(rest.trim_ascii_start().first(), Some(b'=' | b'('))
+}

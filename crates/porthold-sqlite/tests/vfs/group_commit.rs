@@ -1,0 +1,329 @@
+//! Plain transactions build on commits that are not durable, and never show them.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rusqlite::ffi::*;
+use rusqlite::{Connection, ErrorCode, MAIN_DB};
+
+use crate::fixture::*;
+
+const INSERT: &str = "INSERT INTO accounts (id, balance) VALUES (5000, 0)";
+const SELECT_BALANCE: &str = "SELECT balance FROM accounts WHERE id = 1";
+
+/// A primary whose log holds back one commit, and a connection that was opened before it.
+struct Scenario {
+    cluster: Cluster,
+    primary: Node,
+    connection: Connection,
+    commit: Option<JoinHandle<rusqlite::Result<()>>>,
+}
+
+impl Scenario {
+    fn hold_commit(sql: &str) -> Self {
+        let cluster = Cluster::new();
+        let primary = cluster.start_primary();
+        let (writer, connection) = (primary.create_accounts(100), primary.connect());
+        assert_eq!(get_total(&connection), 10_000);
+        let requests = &primary.log.gates().append.requests;
+        requests.hold_if(is_commit);
+        let sql = format!("BEGIN; {sql}; COMMIT");
+        let commit = Some(thread::spawn(move || writer.execute_batch(&sql)));
+        wait_until(|| requests.get_held_count() == 1);
+        Self { cluster, primary, connection, commit }
+    }
+
+    fn complete_commit(&mut self) {
+        self.primary.log.gates().append.requests.open();
+        self.commit.take().unwrap().join().unwrap().unwrap();
+    }
+
+    /// Returns the primary that has replaced this one.
+    fn lose_commit(&mut self) -> Node {
+        let successor = self.cluster.start_primary();
+        self.primary.log.gates().append.requests.open();
+        self.commit.take().unwrap().join().unwrap().unwrap_err();
+        successor
+    }
+}
+
+fn count_lock_grants(node: &Node) -> u64 {
+    get_metric(node, "write_lock_grants_total")
+}
+
+fn count_lock_waiters(node: &Node) -> u64 {
+    get_metric(node, "write_lock_waiters")
+}
+
+#[track_caller]
+fn assert_io_error(error: &rusqlite::Error, context: &str) {
+    assert_eq!(error.sqlite_error_code(), Some(ErrorCode::SystemIoFailure), "{context}: {error}");
+    assert!(!error.to_string().contains("constraint"), "{context}: {error}");
+}
+
+#[test]
+fn writers_commit_while_earlier_commits_are_not_durable() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary();
+    let reader = primary.create_accounts(10);
+    let transactions = [
+        DEPOSIT.to_owned(),
+        format!("BEGIN; {DEPOSIT}; COMMIT"),
+        format!("BEGIN IMMEDIATE; {DEPOSIT}; COMMIT"),
+        format!("SAVEPOINT first; {DEPOSIT}; RELEASE first"),
+    ];
+    let connections = transactions.each_ref().map(|_| primary.connect());
+    primary.log.gates().append.replies.hold_if(is_commit);
+    thread::scope(|scope| {
+        let mut commits = Vec::new();
+        for (sql, connection) in transactions.iter().zip(connections) {
+            // The lock is free, so no connection needs a busy timeout.
+            connection.busy_timeout(Duration::ZERO).unwrap();
+            let start_lsn = cluster.log.end_lsn();
+            commits.push(scope.spawn(move || connection.execute_batch(sql).unwrap()));
+            wait_until(|| cluster.log.end_lsn().0 > start_lsn.0 + 100);
+        }
+        assert!(commits.iter().all(|commit| !commit.is_finished()));
+        assert_eq!(get_total(&reader), 1_000);
+        primary.log.gates().append.replies.open();
+    });
+    assert_eq!(get_total(&reader), 1_004);
+}
+
+#[test]
+fn no_result_depends_on_a_lost_commit() {
+    for (sql, mmap_size) in [
+        SELECT_BALANCE,
+        "SELECT changes()",
+        "SELECT last_insert_rowid()",
+        "SELECT porthold_token()",
+        "INSERT INTO accounts (balance) VALUES (porthold_token())",
+        "UPDATE accounts SET balance = 0 WHERE id = 1 RETURNING id",
+        "PRAGMA page_count",
+        INSERT,
+        "ROLLBACK",
+        "ROLLBACK TO first",
+        "RELEASE first; COMMIT",
+    ]
+    .into_iter()
+    .zip([0, 1 << 30].into_iter().cycle())
+    {
+        let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
+        let prefix = format!("PRAGMA mmap_size={mmap_size}; BEGIN; SAVEPOINT first; {DEPOSIT}");
+        scenario.connection.execute_batch(&prefix).unwrap();
+        let _successor = scenario.lose_commit();
+        let connection = &scenario.connection;
+        assert_io_error(&connection.execute_batch(sql).unwrap_err(), sql);
+        if !connection.is_autocommit() {
+            connection.execute_batch("ROLLBACK").unwrap();
+        }
+        assert_eq!(query_value::<i64>(connection, SELECT_BALANCE), 100, "{sql}");
+        assert_eq!(query_value::<i64>(connection, "SELECT count(*) FROM accounts"), 100, "{sql}");
+    }
+}
+
+#[test]
+fn results_include_a_commit_once_it_is_durable() {
+    let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
+    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    scenario.complete_commit();
+    let (connection, reader) = (&scenario.connection, scenario.primary.connect());
+    assert_eq!(query_value::<i64>(connection, SELECT_BALANCE), 102);
+    assert_fails(connection, INSERT, SQLITE_CONSTRAINT_PRIMARYKEY);
+    let pinned = scenario.primary.try_connect(&format!("&lsn={}", get_token(connection))).unwrap();
+    assert_eq!(query_value::<i64>(&pinned, SELECT_BALANCE), 101);
+    connection.execute_batch("COMMIT").unwrap();
+    assert_eq!(query_value::<i64>(&reader, SELECT_BALANCE), 102);
+}
+
+#[test]
+fn query_waits_only_for_a_page_that_is_not_durable() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    scenario.connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let sql = "SELECT balance FROM accounts WHERE id = 99";
+    assert_eq!(query_value::<i64>(&scenario.connection, sql), 100);
+    let _successor = scenario.lose_commit();
+    assert_io_error(&scenario.connection.execute_batch(SELECT_BALANCE).unwrap_err(), "");
+    assert_last_error("did not become durable");
+    assert!(scenario.connection.is_autocommit());
+}
+
+#[test]
+fn blob_reads_no_lost_commit() {
+    let update = "UPDATE accounts SET padding = zeroblob(400) WHERE id = 1";
+    for (prefix, is_read_only) in [("", true), ("", false), (DEPOSIT, true)] {
+        let mut scenario = Scenario::hold_commit(update);
+        scenario.connection.execute_batch(&format!("BEGIN IMMEDIATE; {prefix}")).unwrap();
+        let _successor = scenario.lose_commit();
+        let blob = scenario.connection.blob_open(MAIN_DB, "accounts", "padding", 1, is_read_only);
+        assert_io_error(&blob.err().unwrap(), prefix);
+    }
+}
+
+#[test]
+fn autocommit_result_does_not_depend_on_a_lost_commit() {
+    let script = format!("SELECT porthold_execute('{INSERT}')");
+    for sql in [INSERT, "DELETE FROM accounts WHERE id = 2 AND balance = 100", &script] {
+        let mut scenario =
+            Scenario::hold_commit(&format!("{INSERT}; UPDATE accounts SET balance = 0"));
+        let connection = scenario.primary.connect();
+        let grant_count = count_lock_grants(&scenario.primary);
+        let sql = sql.to_owned();
+        let write = thread::spawn(move || connection.execute_batch(&sql));
+        wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
+        let _successor = scenario.lose_commit();
+        let error = write.join().unwrap().unwrap_err();
+        assert!(!error.to_string().contains("constraint"), "{error}");
+    }
+}
+
+#[test]
+fn other_databases_keep_no_data_of_a_lost_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let attach = format!("ATTACH '{}' AS local", directory.path().join("local.db").display());
+    for (schema, set_up) in [("temp", ""), ("local", &attach)] {
+        let mut scenario = Scenario::hold_commit(DEPOSIT);
+        let sql = format!(
+            "{set_up}; PRAGMA {schema}.journal_mode=WAL; CREATE TABLE {schema}.copies (balance);
+             BEGIN IMMEDIATE"
+        );
+        scenario.connection.execute_batch(&sql).unwrap();
+        let _successor = scenario.lose_commit();
+        let sql = format!("INSERT INTO copies {SELECT_BALANCE}; COMMIT");
+        assert_io_error(&scenario.connection.execute_batch(&sql).unwrap_err(), schema);
+        assert_eq!(query_value::<i64>(&scenario.connection, "SELECT count(*) FROM copies"), 0);
+    }
+}
+
+#[test]
+fn schema_of_a_lost_commit_is_never_loaded() {
+    let mut scenario = Scenario::hold_commit("CREATE TABLE lost (x)");
+    let connection = scenario.primary.connect();
+    let grant_count = count_lock_grants(&scenario.primary);
+    let write = thread::spawn(move || {
+        let result = connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO lost VALUES (1)");
+        (connection, result)
+    });
+    wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
+    // This table gets the same schema version and root page.
+    let sql = "CREATE TABLE kept AS SELECT 1 AS x";
+    scenario.lose_commit().connect().execute_batch(sql).unwrap();
+    let (connection, result) = write.join().unwrap();
+    assert_io_error(&result.unwrap_err(), "");
+    let _primary = scenario.primary.promote();
+    assert_contains(connection.execute_batch("DELETE FROM lost").unwrap_err(), "no such table");
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM kept"), 1);
+}
+
+#[test]
+fn rollback_passes_the_lock_on_before_it_waits() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    let connection = scenario.primary.connect();
+    connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    let rollback = thread::spawn(move || connection.execute_batch("ROLLBACK"));
+    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    assert!(!rollback.is_finished());
+    scenario.complete_commit();
+    rollback.join().unwrap().unwrap();
+    scenario.connection.execute_batch("COMMIT").unwrap();
+    assert_eq!(get_total(&scenario.connection), 10_002);
+}
+
+#[test]
+fn cursor_that_outlives_a_rollback_reads_no_lost_commit() {
+    let mut scenario = Scenario::hold_commit("UPDATE accounts SET balance = 0 WHERE id = 99");
+    let connection = scenario.primary.connect();
+    connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let mut statement = connection.prepare("SELECT balance FROM accounts").unwrap();
+    let mut balances = statement.query_map([], |row| row.get::<_, i64>(0)).unwrap();
+    balances.next().unwrap().unwrap();
+    connection.execute_batch("ROLLBACK").unwrap();
+    let _successor = scenario.lose_commit();
+    let error = balances.find(|balance| *balance != Ok(100)).unwrap().unwrap_err();
+    assert_io_error(&error, "");
+}
+
+#[test]
+fn transaction_that_has_read_cannot_write_over_a_pending_commit() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    scenario.connection.execute_batch(&format!("BEGIN; {SELECT_BALANCE}")).unwrap();
+    assert_fails(&scenario.connection, DEPOSIT, SQLITE_BUSY_SNAPSHOT);
+    assert_eq!(query_value::<i64>(&scenario.connection, SELECT_BALANCE), 100);
+    scenario.complete_commit();
+    scenario.primary.connect().execute_batch(DEPOSIT).unwrap();
+}
+
+#[test]
+fn writers_get_the_lock_in_order_of_arrival() {
+    let primary = Cluster::new().start_primary();
+    let holder = primary.connect();
+    holder.execute_batch("CREATE TABLE arrivals (number); BEGIN IMMEDIATE").unwrap();
+    thread::scope(|scope| {
+        for number in 0..8 {
+            let connection = primary.connect();
+            let sql = format!("BEGIN; INSERT INTO arrivals VALUES ({number}); COMMIT");
+            scope.spawn(move || connection.execute_batch(&sql).unwrap());
+            wait_until(|| count_lock_waiters(&primary) > number);
+        }
+        holder.execute_batch("COMMIT").unwrap();
+    });
+    let numbers: String = query_value(&holder, "SELECT group_concat(number, '') FROM arrivals");
+    assert_eq!(numbers, "01234567");
+}
+
+#[test]
+fn waits_for_the_busy_timeout_and_keeps_it() {
+    let primary = Cluster::new().start_primary();
+    let (holder, connection) = (primary.create_accounts(10), primary.connect());
+    let timeout = Duration::from_millis(100);
+    connection.busy_timeout(timeout).unwrap();
+    holder.execute_batch("BEGIN IMMEDIATE").unwrap();
+    for _ in 0..2 {
+        let started_at = std::time::Instant::now();
+        assert_fails(&connection, DEPOSIT, SQLITE_BUSY);
+        assert!(started_at.elapsed() >= timeout);
+        assert_eq!(count_lock_waiters(&primary), 0);
+    }
+    // This pragma asks for the lock, and calls no busy handler.
+    connection.execute_batch("PRAGMA journal_mode=PERSIST; PRAGMA journal_mode=DELETE").unwrap();
+    holder.execute_batch("COMMIT").unwrap();
+    connection.execute_batch(DEPOSIT).unwrap();
+    assert_eq!(query_value::<i64>(&connection, "PRAGMA busy_timeout"), 100);
+}
+
+#[test]
+fn calls_the_busy_handler_of_the_application() {
+    static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+    let primary = Cluster::new().start_primary();
+    let (holder, mut connection) = (primary.create_accounts(10), primary.connect());
+    let count_call = |call_index| {
+        CALL_COUNT.fetch_add(1, Ordering::Relaxed);
+        call_index < 2
+    };
+    connection.busy_handler(Some(count_call)).unwrap();
+    connection.execute_batch(DEPOSIT).unwrap();
+    holder.execute_batch("BEGIN IMMEDIATE").unwrap();
+    for expected_count in [3, 6] {
+        assert_fails(&connection, DEPOSIT, SQLITE_BUSY);
+        assert_eq!(CALL_COUNT.load(Ordering::Relaxed), expected_count);
+    }
+}
+
+#[test]
+fn script_holds_no_lock_while_it_waits_for_the_log() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    let mut connection = scenario.primary.connect();
+    let (sender, row_ids) = mpsc::channel();
+    let hook = move |_, _: &str, _: &str, row_id| sender.send(row_id).unwrap();
+    connection.update_hook(Some(hook)).unwrap();
+    let sql = format!("SELECT porthold_execute('{SELECT_BALANCE}; SAVEPOINT first; {DEPOSIT}')");
+    let call = thread::spawn(move || connection.execute_batch(&sql));
+    assert_eq!(row_ids.recv(), Ok(1));
+    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    assert!(!call.is_finished());
+    scenario.complete_commit();
+    call.join().unwrap().unwrap();
+    assert_eq!(query_value::<i64>(&scenario.connection, SELECT_BALANCE), 103);
+}
