@@ -170,10 +170,8 @@ impl Database {
 
     /// Takes the role that a connection's URI asked for, until the handle is dropped.
     pub(crate) fn acquire_role(&self, mode: OpenMode, timeout: Duration) -> VfsResult<()> {
-        if mode != OpenMode::Replica && self.store().is_attached() {
-            return Err(VfsError::Refused("node requires role=replica".into()));
-        }
-        if mode != OpenMode::Replica {
+        // A node's processes write through whichever compute is the primary.
+        if mode != OpenMode::Replica && !self.store().is_attached() {
             acquire_primary_role(self.store(), mode, timeout)?;
             self.handle.resign_timeout.get_or_init(|| timeout);
         }

@@ -84,7 +84,7 @@ impl Session<'_> {
     fn create_lock(&mut self) -> Result<Box<dyn WriteLock>> {
         match &mut self.reader.get_mut().source {
             Source::Embedded(compute) => Ok(Box::new(EmbeddedWriteLock::new(compute))),
-            Source::Attached(_) => Err(Error::ReadOnly { primary: None }),
+            Source::Attached(attached) => Ok(Box::new(attached.get_reader().create_write_lock()?)),
         }
     }
 
