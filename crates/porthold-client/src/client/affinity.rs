@@ -1,4 +1,4 @@
-//! Reads that are routed by a page: the choice of the replica, and hedging past one that stalls.
+//! The choice of a read's replica, and hedging past one that stalls.
 //! See `journal/design/affinity.md`.
 
 use std::task::Poll;
@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::poll_fn;
 use porthold_core::{Error, Lsn, PageId};
 use porthold_routing::ErrorClass;
-use porthold_routing::ownership::{Answer, FailureCause};
+use porthold_routing::ownership::{Answer, FailureCause, StepPlan, StepTarget};
 use tokio::time::{Instant, timeout_at};
 
 use super::attempt::{Attempt, Read};
@@ -18,8 +18,36 @@ use super::state::{Response, Shared, State};
 
 /// When an unanswered read is first checked for a stalled replica. Each further interval doubles.
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(5);
+/// The same for a read that is not at its owner, which misses more often. It is above a link's tick interval,
+/// so arming its timer makes no system call.
+const UNROUTED_CHECK_DELAY: Duration = Duration::from_millis(25);
 /// After this, a read on a stalled replica is hedged even with no budget, and any other within it.
 const MAX_STALL_TIME: Duration = Duration::from_millis(100);
+
+/// How a query's replica is chosen.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Routing {
+    /// By the client's [`StepTrials`](porthold_routing::ownership::StepTrials).
+    Adaptive,
+    /// The query stays on its node while that is ready, and is never hedged.
+    Node,
+    Key(PageId),
+    EachStep,
+}
+
+/// Where one read goes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReadPlan {
+    /// The node of the first attempt, unless that is the least loaded.
+    pub node_index: Option<usize>,
+    /// The page whose ranking has the nodes of hedges. Without one, the read is not hedged.
+    pub page: Option<PageId>,
+    /// Whether the read is at the owner of `page`, so that retries follow its ranking too.
+    pub is_routed: bool,
+    /// Whether the router has counted the read, and so may be probing its replica.
+    pub is_counted: bool,
+    pub trial: Option<StepTarget>,
+}
 
 /// The attempt that ended a read's wait.
 pub(super) struct Outcome {
@@ -50,6 +78,34 @@ impl State {
         self.nodes[index].is_usable() && Some(index) != self.primary_index
     }
 
+    fn plan_routed_read(&mut self, page: PageId, current_index: Option<usize>) -> ReadPlan {
+        let Self { affinity, nodes, primary_index, .. } = self;
+        let is_ready = |index: usize| nodes[index].is_usable() && Some(index) != *primary_index;
+        let node_index = affinity.choose_replica(page, current_index, Instant::now(), is_ready);
+        ReadPlan { node_index, page: Some(page), is_routed: true, is_counted: true, trial: None }
+    }
+
+    #[inline]
+    fn plan_keyless_read(&mut self, page: PageId, current_index: Option<usize>) -> ReadPlan {
+        let mut plan = ReadPlan { node_index: current_index, ..ReadPlan::default() };
+        let mut replica_indexes = (0..self.nodes.len()).filter(|&it| self.is_ready_replica(it));
+        if replica_indexes.nth(1).is_none() {
+            return plan;
+        }
+        plan.page = Some(page);
+        let StepPlan { target, is_trial } = self.step_trials.plan_step();
+        if target == StepTarget::QueryReplica && !is_trial {
+            return plan;
+        }
+        let routed_plan = self.plan_routed_read(page, current_index);
+        if target == StepTarget::Owner {
+            plan = routed_plan;
+        }
+        // A hot page, or one of the query's own replica, has one target either way.
+        plan.trial = (is_trial && routed_plan.node_index != current_index).then_some(target);
+        plan
+    }
+
     /// Bypasses node `index` if `error` is about that node. A timeout may be about the read's LSN.
     fn record_refusal(&mut self, index: usize, error: &Error) {
         if matches!(error, Error::Overloaded { .. } | Error::Unavailable(_)) {
@@ -73,16 +129,29 @@ impl State {
 }
 
 impl Shared {
-    /// Returns the replica for the first attempt of a read that is routed by `page`, if any is ready.
-    /// `current_index` answered the query's last read.
-    pub fn choose_replica(&self, page: PageId, current_index: Option<usize>) -> Option<usize> {
-        let State { affinity, nodes, primary_index, .. } = &mut *self.state.lock();
-        let is_ready = |index: usize| nodes[index].is_usable() && Some(index) != *primary_index;
-        affinity.choose_replica(page, current_index, Instant::now(), is_ready)
-    }
-
-    pub fn is_node_usable(&self, index: usize) -> bool {
-        self.state.lock().nodes.get(index).is_some_and(|node| node.is_usable())
+    /// Plans a read that starts with `first_page`. `current_index` answered the query's last read.
+    #[inline]
+    pub fn plan_read(
+        &self,
+        routing: Routing,
+        first_page: PageId,
+        current_index: Option<usize>,
+    ) -> ReadPlan {
+        let unrouted_plan = ReadPlan { node_index: current_index, ..ReadPlan::default() };
+        match routing {
+            Routing::Node => unrouted_plan,
+            Routing::Adaptive => self.state.lock().plan_keyless_read(first_page, current_index),
+            Routing::EachStep => self.state.lock().plan_routed_read(first_page, current_index),
+            Routing::Key(key) => {
+                let mut state = self.state.lock();
+                let node = current_index.and_then(|index| state.nodes.get(index));
+                if node.is_some_and(|node| node.is_usable()) {
+                    ReadPlan { page: Some(key), is_routed: true, ..unrouted_plan }
+                } else {
+                    state.plan_routed_read(key, current_index)
+                }
+            }
+        }
     }
 
     /// Records that node `failed_index` failed a read of `page` with `error`, and returns the next
@@ -100,24 +169,29 @@ impl Shared {
         Some(Successor { index, is_bypassed: state.affinity.is_bypassed(index) })
     }
 
-    /// Records that node `index` answered a read at `position`, sent at `sent_at`, with `lsn`.
-    pub fn record_answer(&self, index: usize, position: Position, lsn: Lsn, sent_at: Instant) {
-        let is_newest_lsn = !matches!(position, Position::At(_));
-        let answer = Answer { lsn, is_newest_lsn, sent_at };
-        self.state.lock().affinity.record_answer(index, answer, Instant::now());
+    /// Records that node `index` gave `answer` to a read that had `plan`.
+    pub fn record_answer(&self, plan: ReadPlan, index: usize, answer: Answer) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        state.affinity.record_answer(index, answer, now);
+        if let Some(target) = plan.trial {
+            state.step_trials.record_trial(target, now - answer.sent_at);
+        }
     }
 
-    /// Waits for `attempt`, which was sent at `sent_at`. While its replica stalls, the read is also
-    /// sent to the next in rank for `page`. Cancel safe.
+    /// Waits for `attempt`, which was sent at `sent_at`, until `read` expires. While its replica stalls, the
+    /// read is also sent to the next in rank for `page`. Cancel safe.
     pub async fn wait_with_hedging(
         &self,
         read: &mut Read<'_, impl FnMut(usize)>,
         page: PageId,
+        is_routed: bool,
         mut attempt: Attempt<'_>,
         sent_at: Instant,
-        deadline: Instant,
     ) -> Outcome {
-        let check_at = deadline.min(sent_at + FIRST_CHECK_DELAY);
+        let deadline = read.expires_at;
+        let check_delay = if is_routed { FIRST_CHECK_DELAY } else { UNROUTED_CHECK_DELAY };
+        let check_at = deadline.min(sent_at + check_delay);
         if let Ok(response) = timeout_at(check_at, &mut attempt.response).await {
             return Outcome { node_index: attempt.node_index, token: attempt.token, response };
         }

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
 use porthold_protocol::resp::{PackedReply, RespBuffer};
+use porthold_routing::ownership::Answer;
 use tokio::time::Instant;
 
-use super::affinity::Outcome;
+use super::affinity::{Outcome, Routing};
 use super::attempt::{Attempt, Read};
 use super::call::Route;
 use super::link::REPLY_GRACE;
@@ -139,14 +140,6 @@ pub(super) enum Position {
     At(Lsn),
 }
 
-/// How a query's replica is chosen.
-#[derive(Clone, Copy, Debug)]
-enum Routing {
-    LeastLoaded,
-    Key(PageId),
-    EachStep,
-}
-
 /// A sequence of reads at one LSN, which the first read chooses. It holds nothing on the cluster, and
 /// its LSN stays readable for the cluster's `retention`.
 #[derive(Debug)]
@@ -168,7 +161,7 @@ impl Client {
             client: self,
             session,
             position: Position::Session,
-            routing: Routing::LeastLoaded,
+            routing: Routing::Adaptive,
             deadline: None,
             node_index: None,
         }
@@ -189,7 +182,11 @@ impl Query<'_> {
 
     /// Makes the query use the node with `node_index` in [`Client::list_nodes`] while that node is ready.
     pub fn prefer_node(self, node_index: usize) -> Self {
-        Self { node_index: Some(node_index), ..self }
+        let routing = match self.routing {
+            Routing::Adaptive => Routing::Node,
+            routing => routing,
+        };
+        Self { routing, node_index: Some(node_index), ..self }
     }
 
     /// Sends the query to the replica that owns the page `key`, so that each replica caches only its
@@ -202,9 +199,9 @@ impl Query<'_> {
     /// Sends each read to the replica that owns its first page, still at the query's one LSN. It
     /// replaces [`Self::with_key`] and [`Self::prefer_node`].
     ///
-    /// Use it if a query's pages are unrelated, and the replicas together can cache them but one
-    /// cannot: it then saves most fetches. It is not the default, since it otherwise costs the client
-    /// up to a quarter more CPU time for no gain. See `journal/design/affinity.md`.
+    /// A query with no key does this by itself while the client measures a gain. Call it for a cluster with
+    /// `peer_reads = false`, whose owners have their pages only once clients send the reads there. Where it
+    /// saves no miss, it costs the client up to a quarter more CPU time. See `journal/design/affinity.md`.
     pub fn route_each_step(self) -> Self {
         Self { routing: Routing::EachStep, ..self }
     }
@@ -236,7 +233,7 @@ impl Query<'_> {
     }
 
     /// As [`Self::read`], and calls `trace_attempt` before each attempt is sent, with the index of its
-    /// node in [`Client::list_nodes`]. The attempts of a read that is routed by a page may overlap.
+    /// node in [`Client::list_nodes`]. The attempts of a read may overlap, unless it has only [`Self::prefer_node`].
     ///
     /// # Errors
     ///
@@ -265,15 +262,8 @@ impl Query<'_> {
             expires_at: query_deadline,
             trace_attempt,
         };
-        let page = self.get_routing_page(slices);
-        let mut is_routed = false;
-        let mut preferred_index = self.node_index;
-        if let Some(page) = page
-            && !self.stays_on_node()
-        {
-            is_routed = true;
-            preferred_index = shared.choose_replica(page, self.node_index);
-        }
+        let plan = shared.plan_read(self.routing, slices[0].page, self.node_index);
+        let mut preferred_index = plan.node_index;
         let mut failed_index = None;
         let mut failure_count = 0;
         loop {
@@ -286,11 +276,11 @@ impl Query<'_> {
             } else {
                 read.send_attempt(shared.reserve_node(route, request_bytes, deadline).await?)?
             };
-            let sent_at = page.map(|_| Instant::now());
-            let Outcome { node_index, token, response } = match page.zip(sent_at) {
+            let sent_at = plan.page.map(|_| Instant::now());
+            let Outcome { node_index, token, response } = match plan.page.zip(sent_at) {
                 Some((page, sent_at)) => {
                     shared
-                        .wait_with_hedging(&mut read, page, attempt, sent_at, query_deadline)
+                        .wait_with_hedging(&mut read, page, plan.is_routed, attempt, sent_at)
                         .await
                 }
                 None => {
@@ -304,8 +294,12 @@ impl Query<'_> {
                     // A later step on the same node shows nothing new, and is never refused for load.
                     let is_later_step = matches!(self.position, Position::At(_))
                         && self.node_index == Some(node_index);
-                    if let Some(sent_at) = sent_at.filter(|_| is_routed || !is_later_step) {
-                        shared.record_answer(node_index, self.position, pages.lsn(), sent_at);
+                    if let Some(sent_at) = sent_at
+                        .filter(|_| plan.is_counted || plan.trial.is_some() || !is_later_step)
+                    {
+                        let is_newest_lsn = !matches!(self.position, Position::At(_));
+                        let answer = Answer { lsn: pages.lsn(), is_newest_lsn, sent_at };
+                        shared.record_answer(plan, node_index, answer);
                     }
                     self.session.advance_token(pages.lsn());
                     self.position = Position::At(pages.lsn());
@@ -317,7 +311,7 @@ impl Query<'_> {
             };
             failed_index = Some(node_index);
             failure_count += 1;
-            if let Some(page) = page {
+            if let Some(page) = plan.page.filter(|_| plan.is_routed) {
                 let successor = shared.choose_successor(page, node_index, &error);
                 preferred_index = successor.map(|it| it.index);
                 // This move needs no budget. The owner is now bypassed, so few reads make it.
@@ -333,20 +327,5 @@ impl Query<'_> {
                 return Err(error);
             }
         }
-    }
-
-    /// Returns the page whose owner should get a read of `slices`.
-    fn get_routing_page(&self, slices: &[Slice]) -> Option<PageId> {
-        match self.routing {
-            Routing::LeastLoaded => None,
-            Routing::Key(key) => Some(key),
-            Routing::EachStep => Some(slices[0].page),
-        }
-    }
-
-    /// Returns whether the next read goes to `node_index`, whatever its page.
-    fn stays_on_node(&self) -> bool {
-        !matches!(self.routing, Routing::EachStep)
-            && self.node_index.is_some_and(|index| self.client.shared.is_node_usable(index))
     }
 }

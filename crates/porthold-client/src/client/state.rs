@@ -7,7 +7,7 @@ use std::task::Waker;
 use parking_lot::Mutex;
 use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_routing::EndpointSet;
-use porthold_routing::ownership::AffinityRouter;
+use porthold_routing::ownership::{AffinityRouter, StepTrials};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
@@ -39,6 +39,7 @@ pub(super) struct State {
     pub endpoints: EndpointSet,
     /// Has the same indexes as `nodes`.
     pub affinity: AffinityRouter,
+    pub step_trials: StepTrials,
     pub nodes: Vec<Node>,
     /// The only database that is used: the cluster file's, or that of the first node to answer.
     pub database: Option<DatabaseIdentity>,
@@ -122,6 +123,7 @@ impl Shared {
         let state = State {
             endpoints: EndpointSet::new([""; 0], rand::random()),
             affinity: AffinityRouter::new(rand::random()),
+            step_trials: StepTrials::new(rand::random()),
             nodes: Vec::new(),
             database,
             primary_index: None,

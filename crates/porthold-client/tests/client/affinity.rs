@@ -218,3 +218,60 @@ async fn a_read_passes_an_owner_that_answers_all_but_misses() {
         never = answer_hits => never,
     }
 }
+
+#[tokio::test]
+async fn a_read_with_no_key_passes_a_replica_that_lags_behind_its_token() {
+    let (mut cluster, client) = start_fleet().await;
+    let session = Session::from_token(Lsn(40));
+    let mut query = client.start_query(&session);
+    let ((lsn, indexes), ()) = join!(read_page(&mut query, 7), async {
+        let _lagging_request = cluster.receive_request().await;
+        cluster.receive_request().await.send_slice(50, "a");
+    });
+    assert_eq!((lsn, query.get_node_index()), (Lsn(50), Some(indexes[1])));
+    assert_ne!(indexes[0], indexes[1]);
+    assert_eq!(client.get_statistics().retry_count, 0);
+}
+
+#[tokio::test]
+async fn reads_with_no_key_move_to_their_owners_if_those_answer_faster() {
+    const QUERY_COUNT: u64 = 256;
+    const STEP_COUNT: u64 = 80;
+    let (mut cluster, client) = start_fleet().await;
+    let session = Session::default();
+    let run_query = async |query_index: u64| {
+        let mut query = client.start_query(&session);
+        query.set_deadline(Deadline::now() + TEST_TIMEOUT);
+        let mut owner_count = 0;
+        for step_index in 0..STEP_COUNT {
+            let page = (query_index * STEP_COUNT + step_index) * EXTENT_PAGE_COUNT;
+            let (_, indexes) = read_page(&mut query, page).await;
+            let is_last_quarter = step_index >= STEP_COUNT * 3 / 4;
+            owner_count +=
+                u64::from(is_last_quarter && indexes[0] == rank_replicas(PageId(page))[0]);
+        }
+        owner_count
+    };
+    let serve_reads = async {
+        loop {
+            let request = cluster.receive_request().await;
+            let page = request.text.split(' ').nth_back(2).unwrap().parse().unwrap();
+            if request.node_index == rank_replicas(PageId(page))[0] {
+                request.send_slice(1, "a");
+            } else {
+                tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_millis(60)).await;
+                    request.send_slice(1, "a");
+                });
+            }
+        }
+    };
+    let owner_counts = tokio::select! {
+        counts = futures::future::join_all((0..QUERY_COUNT).map(run_query)) => counts,
+        () = serve_reads => unreachable!(),
+    };
+    // Without routing, a quarter would. A hedged fleet on a slow machine sends some elsewhere.
+    let owner_share =
+        owner_counts.iter().sum::<u64>() as f64 / (QUERY_COUNT * STEP_COUNT / 4) as f64;
+    assert!(owner_share > 0.6, "owner_share={owner_share}");
+}

@@ -107,7 +107,7 @@ impl Library {
             query = query.prefer_node(node_index.expect("the client has every target"));
         } else if workload.route_each_step {
             query = query.route_each_step();
-        } else if let Some(page) = request.find_key() {
+        } else if let Some(page) = request.find_key().filter(|_| workload.affinity) {
             query = query.with_key(PageId(page));
         }
         if workload.position == ReadPosition::Latest {

@@ -33,7 +33,9 @@ pub struct Workload {
     pub affinity: bool,
     /// For `client`, sends each step of a query to the owner of its first page, instead of a node.
     pub route_each_step: bool,
-    /// With either of those, the share of queries that use a second client, which knows only every
+    /// For `client`, gives each query neither a node nor a key, which leaves the routing to the library.
+    pub keyless: bool,
+    /// With any of those, the share of queries that use a second client, which knows only every
     /// other compute.
     pub partial_membership_share: f64,
     /// Replaces `connections` for commits: the exact number over all shares and load threads.
@@ -91,6 +93,7 @@ impl Default for Workload {
             max_batch_delay: ClientOptions::default().max_batch_delay,
             affinity: false,
             route_each_step: false,
+            keyless: false,
             partial_membership_share: 0.0,
             primary_connections: None,
             commit_batch_interval: Duration::ZERO,
@@ -264,18 +267,21 @@ impl Workload {
     }
 
     fn validate_routing(&self) -> Result<()> {
-        for (key, is_set) in
-            [("affinity", self.affinity), ("route_each_step", self.route_each_step)]
-        {
+        let routings = [
+            ("affinity", self.affinity),
+            ("route_each_step", self.route_each_step),
+            ("keyless", self.keyless),
+        ];
+        for (key, is_set) in routings {
             ensure!(
                 !is_set || self.interface == Interface::Client,
                 "{key} applies only to interface = \"client\""
             );
         }
-        ensure!(
-            !(self.affinity && self.route_each_step),
-            "[workload] has both affinity and route_each_step; set only one"
-        );
+        let mut set_keys = routings.iter().filter(|(_, is_set)| *is_set).map(|(key, _)| key);
+        if let (Some(first_key), Some(second_key)) = (set_keys.next(), set_keys.next()) {
+            anyhow::bail!("[workload] has both {first_key} and {second_key}; set only one");
+        }
         let share = self.partial_membership_share;
         ensure!(
             (0.0..=1.0).contains(&share),
@@ -283,14 +289,14 @@ impl Workload {
         );
         ensure!(
             share == 0.0 || self.is_routed_by_page(),
-            "partial_membership_share needs affinity = true or route_each_step = true"
+            "partial_membership_share needs affinity = true, route_each_step = true or keyless = true"
         );
         Ok(())
     }
 
     /// Returns whether the client library chooses the replicas, so that a query may go to any.
     pub fn is_routed_by_page(&self) -> bool {
-        self.affinity || self.route_each_step
+        self.affinity || self.route_each_step || self.keyless
     }
 
     /// Returns when the generator stops.

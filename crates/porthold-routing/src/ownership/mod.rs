@@ -5,6 +5,7 @@ mod circuit_breaker;
 mod hot_extents;
 mod load_window;
 mod lsn_history;
+mod step_trials;
 
 use std::cmp::Reverse;
 
@@ -12,6 +13,7 @@ use porthold_core::PageId;
 
 pub use affinity::{AffinityRouter, Answer};
 pub use circuit_breaker::FailureCause;
+pub use step_trials::{StepPlan, StepTarget, StepTrials};
 
 /// The number of consecutive pages that have the same owner.
 pub const EXTENT_PAGE_COUNT: u64 = 64;
