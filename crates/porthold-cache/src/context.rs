@@ -49,7 +49,9 @@ impl CacheContext {
             frames: pool.table().clone(),
             reader_files: pool.reader_files.clone(),
             divergence: Arc::default(),
-            metrics: Metrics::new(),
+            metrics: Metrics::new(
+                copy_sources.list_indexes().map(|index| copy_sources.get(index).name),
+            ),
             sources: ServiceSources::new(&config, &services),
             copy_sources,
             observers,

@@ -1,12 +1,13 @@
-//! Counters.
+//! Counters, and the waits for each source.
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
-use porthold_core::metrics::{Registry, Series};
+use porthold_core::metrics::{Registry, Series, WaitHistogram, get_thread_index, report_wait};
 
 use crate::eviction::SIZE_FACTORS;
+use crate::miss::{SERVICE_NAMES, SourceWaits};
 
 const STRIPE_COUNT: usize = 256;
 /// Single hits are counted this many at a time. It is prime, so that the caches which a thread reads
@@ -67,22 +68,25 @@ pub(crate) struct Metrics {
     /// lost only when two running threads share a stripe.
     stripes: Box<[Counters; STRIPE_COUNT]>,
     estimated_misses: [AtomicU64; SIZE_FACTORS.len()],
+    /// By the source indexes of [`SourceWaits`].
+    waits: Vec<WaitHistogram>,
 }
 
 #[inline(always)]
 pub(crate) fn get_stripe_index() -> usize {
-    static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);
-    thread_local! {
-        static INDEX: usize = NEXT_INDEX.fetch_add(1, Relaxed);
-    }
-    INDEX.with(|index| index % STRIPE_COUNT)
+    get_thread_index() % STRIPE_COUNT
 }
 
 impl Metrics {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(copy_source_names: impl Iterator<Item = &'static str>) -> Self {
         Self {
             stripes: Box::new(std::array::from_fn(|_| Counters::default())),
             estimated_misses: Default::default(),
+            waits: SERVICE_NAMES
+                .into_iter()
+                .chain(copy_source_names)
+                .map(WaitHistogram::new)
+                .collect(),
         }
     }
 
@@ -109,6 +113,22 @@ impl Metrics {
         self.add(Counter::Reads, HIT_STEP as usize);
     }
 
+    /// Counts the waits of a load that has ended.
+    #[inline]
+    pub(crate) fn record_load_waits(&self, waits: &SourceWaits) {
+        for (index, duration) in waits.list_waits() {
+            self.waits[index].record_shared_wait(duration);
+        }
+    }
+
+    /// Adds the waits of a read that has ended to those of its request.
+    #[inline]
+    pub(crate) fn report_read_waits(&self, waits: &SourceWaits) {
+        for (index, duration) in waits.list_waits() {
+            report_wait(self.waits[index].get_source(), duration);
+        }
+    }
+
     pub(crate) fn add_estimated_misses(&self, counts: [u64; SIZE_FACTORS.len()]) {
         for (total, count) in self.estimated_misses.iter().zip(counts) {
             total.fetch_add(count, Relaxed);
@@ -123,6 +143,7 @@ impl Metrics {
                 total,
             );
         }
+        self.waits.iter().for_each(|waits| waits.collect_metrics(registry));
         Counters::sum_sets(self.stripes.iter()).collect_metrics(registry);
     }
 }

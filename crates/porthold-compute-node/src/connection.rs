@@ -267,6 +267,12 @@ impl<'a> Connection<'a> {
         self.turn.has_progressed = has_executed || has_finished || !scratch.output.is_empty();
     }
 
+    /// Records that the turn ended at `now`.
+    #[inline]
+    pub(crate) fn record_latencies(&mut self, now: Instant) {
+        self.session.record_immediate_reads(now);
+    }
+
     /// Sends the turn's `output` after its first `sent_length` bytes, and returns whether the
     /// connection stays open.
     pub(crate) fn finish_turn(&mut self, output: &[u8], sent_length: usize) -> io::Result<bool> {

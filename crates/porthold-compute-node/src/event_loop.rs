@@ -262,6 +262,9 @@ impl EventLoop<'_> {
             let Some((_, key)) = self.round.pop_front_if(|_| now < end) else { break };
             self.execute_turn(key, now);
             now = Instant::now();
+            if let Some(connection) = self.connections.get_mut(key) {
+                connection.record_latencies(now);
+            }
         }
         self.finish_turns();
     }

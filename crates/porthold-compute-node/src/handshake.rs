@@ -1,6 +1,7 @@
 //! The Redis commands that stock clients send to set up and probe a connection.
 
 use std::fmt::Write;
+use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::metrics::Registry;
 use porthold_core::{Error, PAGE_SIZE, Result};
@@ -9,6 +10,7 @@ use porthold_protocol::resp::{Arguments, Protocol, RespBuffer};
 
 use crate::arguments::{Keyword, TypedArguments, quote_argument, reject_argument};
 use crate::port::PortState;
+use crate::slow_log::THRESHOLD_SETTING;
 
 /// The Redis version whose handshake this port follows. Some clients parse it from `INFO`.
 const REDIS_VERSION: &str = "7.2.0";
@@ -113,7 +115,7 @@ impl Handshake {
                     }
                 }
             }
-            b"CONFIG" => self.execute_config(arguments, output)?,
+            b"CONFIG" => self.execute_config(arguments, port, output)?,
             _ => return Err(Error::Invalid(format!("unknown command {}", quote_argument(name)))),
         }
         Ok(())
@@ -173,13 +175,32 @@ impl Handshake {
         Ok(())
     }
 
-    /// Answers the two settings that `redis-benchmark` asks for, without which it warns.
-    fn execute_config(&self, mut arguments: Arguments<'_>, output: &mut Vec<u8>) -> Result<()> {
+    /// Has the slow log's threshold, and the two settings without which `redis-benchmark` warns.
+    fn execute_config(
+        &self,
+        mut arguments: Arguments<'_>,
+        port: &PortState,
+        output: &mut Vec<u8>,
+    ) -> Result<()> {
         let subcommand = arguments.take_bytes("subcommand")?;
-        if !subcommand.eq_ignore_ascii_case(b"GET") {
-            return Err(reject_argument("subcommand", subcommand, "GET"));
+        if subcommand.eq_ignore_ascii_case(b"SET") {
+            self.require_access(Access::ReadWrite)?;
+            let name = arguments.take_bytes("setting")?;
+            if !name.eq_ignore_ascii_case(THRESHOLD_SETTING.as_bytes()) {
+                return Err(reject_argument("setting", name, THRESHOLD_SETTING));
+            }
+            let threshold_us = arguments.take_parsed("microseconds", "an integer", str::parse)?;
+            arguments.expect_end()?;
+            port.slow_log.threshold_us.store(threshold_us, Relaxed);
+            output.put_ok();
+            return Ok(());
         }
-        let mut settings = vec![("save", ""), ("appendonly", "yes")];
+        if !subcommand.eq_ignore_ascii_case(b"GET") {
+            return Err(reject_argument("subcommand", subcommand, "GET or SET"));
+        }
+        let threshold_us = port.slow_log.threshold_us.load(Relaxed).to_string();
+        let mut settings =
+            vec![("save", ""), ("appendonly", "yes"), (THRESHOLD_SETTING, &threshold_us)];
         settings.retain(|(key, _)| {
             arguments.clone().any(|name| name.eq_ignore_ascii_case(key.as_bytes()))
         });

@@ -42,6 +42,7 @@ mod read;
 mod relay_network;
 mod ring;
 mod session;
+mod slow_log;
 mod socket;
 mod write_lock;
 

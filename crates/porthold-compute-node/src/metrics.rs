@@ -1,7 +1,9 @@
-//! The counters of one event loop.
+//! The counters and latencies of one event loop.
+
+use std::time::Duration;
 
 use porthold_core::Error;
-use porthold_core::metrics::Registry;
+use porthold_core::metrics::{Histogram, Registry};
 
 porthold_core::define_counters! {
     /// Commands received.
@@ -42,16 +44,39 @@ porthold_core::define_counters! {
     OtherErrors => "port_other_errors_total",
 }
 
+/// A command whose latency is measured.
+#[derive(Clone, Copy)]
+pub(crate) enum RequestKind {
+    Read,
+    Commit,
+}
+
+impl RequestKind {
+    pub(crate) fn get_command_name(self) -> &'static str {
+        match self {
+            Self::Read => "PAGE.READ",
+            Self::Commit => "TXN.COMMIT",
+        }
+    }
+}
+
 /// Only the owning event loop writes them, so they need no atomic addition.
 #[derive(Debug, Default)]
 pub(crate) struct LoopMetrics {
     counters: Counters,
+    /// By [`RequestKind`].
+    latencies: [Histogram; 2],
 }
 
 impl LoopMetrics {
     #[inline]
     pub(crate) fn increment(&self, counter: Counter) {
         self.counters.add_exclusive(counter, 1);
+    }
+
+    #[inline]
+    pub(crate) fn record_requests(&self, kind: RequestKind, duration: Duration, count: u64) {
+        self.latencies[kind as usize].record_exclusive(duration, count);
     }
 
     pub(crate) fn count_error(&self, error: &Error) {
@@ -70,5 +95,12 @@ impl LoopMetrics {
 
     pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
         self.counters.collect_metrics(registry);
+        let [reads, commits] = &self.latencies;
+        registry.add_histogram("port_read_seconds", "PAGE.READ, from arrival to reply.", [reads]);
+        registry.add_histogram(
+            "port_commit_seconds",
+            "TXN.COMMIT, from arrival to reply.",
+            [commits],
+        );
     }
 }

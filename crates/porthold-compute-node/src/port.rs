@@ -21,6 +21,7 @@ use crate::limits::{BufferBudget, Limits};
 use crate::local_readers::{PrimaryClient, ReaderSocket, accept_readers};
 use crate::metrics::LoopMetrics;
 use crate::peers::membership::Membership;
+use crate::slow_log::SlowLog;
 use crate::write_lock::LockService;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
@@ -48,6 +49,7 @@ pub(crate) struct PortState {
     membership: Option<Arc<Membership>>,
     local_node: NodeConfig,
     pub(crate) primary_client: PrimaryClient,
+    pub(crate) slow_log: SlowLog,
     pub(crate) limits: Limits,
     pub(crate) budget: BufferBudget,
     pub(crate) waiting_budget: BufferBudget,
@@ -175,6 +177,7 @@ impl ClientPort {
             primary_client: PrimaryClient::default(),
             credentials: transport.credentials().clone(),
             budget: BufferBudget::for_buffers(&limits),
+            slow_log: SlowLog::new(),
             waiting_budget: BufferBudget::for_waiting_commands(&limits),
             limits,
             loops: runtimes.iter().map(|_| LoopState::default()).collect(),

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use porthold_compute::{Compute, PendingRead, Position, ReadOptions, Slice};
-use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, Result};
+use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
 use porthold_protocol::resp::{
     Arguments, PackedPosition, PackedRead, RespBuffer, encode_packed_reply,
 };
@@ -165,6 +165,11 @@ impl ReadRequest {
         self.slices.push(Slice { page, offset, length });
         self.total_length += length;
         Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn get_first_page(&self) -> Option<PageId> {
+        self.slices.first().map(|slice| slice.page)
     }
 
     /// Returns an upper bound on the length of the reply.

@@ -269,7 +269,7 @@ impl<'a> Attempt<'a> {
         let (sender, reply) = oneshot::channel();
         commit.pages = std::mem::take(&mut readers.pages);
         let epoch = shared.queue_request(readers.epoch, Request::Commit(commit, sender))?;
-        Ok(QueuedCommit { shared, epoch, deadline, read_error, reply })
+        Ok(QueuedCommit { shared, epoch, queued_at: now, deadline, read_error, reply })
     }
 }
 
@@ -277,6 +277,7 @@ impl<'a> Attempt<'a> {
 pub(crate) struct QueuedCommit<'a> {
     shared: &'a Arc<Shared>,
     epoch: Epoch,
+    queued_at: Deadline,
     deadline: Deadline,
     /// Set if the commit cannot run, and was queued only to find an earlier attempt.
     read_error: Option<Error>,
@@ -285,8 +286,8 @@ pub(crate) struct QueuedCommit<'a> {
 
 impl QueuedCommit<'_> {
     pub async fn wait(self) -> Result<Lsn> {
-        let Self { shared, epoch, deadline, read_error, reply } = self;
-        match timeout_at(deadline, reply).await {
+        let Self { shared, epoch, queued_at, deadline, read_error, reply } = self;
+        let result = match timeout_at(deadline, reply).await {
             Ok(Ok(Reply::Durable(lsn))) => Ok(lsn),
             Ok(Ok(Reply::Decided(decision))) => {
                 PendingCommit::new(shared, epoch, decision, deadline).wait().await
@@ -295,7 +296,9 @@ impl QueuedCommit<'_> {
             Ok(Ok(Reply::NotPrimary)) => Err(shared.create_read_only_error()),
             Ok(Err(_)) => Err(Unconfirmed::WriterClosed.into()),
             Err(_) => Err(read_error.unwrap_or_else(|| Unconfirmed::Timeout.into())),
-        }
+        };
+        shared.timings.commit_waits.record_request_wait(queued_at.elapsed());
+        result
     }
 }
 

@@ -15,6 +15,7 @@ use crate::ComputeConfig;
 use crate::driver::{StopGuard, run_driver};
 use crate::election::RoleRequest;
 use crate::log_monitor::run_log_monitor;
+use crate::metrics::Timings;
 use crate::shared::Shared;
 use crate::uptime::UptimeClock;
 
@@ -223,6 +224,7 @@ pub(crate) fn create_shared(
         inbox: Default::default(),
         driver_wakeup: Default::default(),
         counters: Default::default(),
+        timings: Timings::new(),
     });
     Ok((shared, cache_writer))
 }

@@ -131,7 +131,11 @@ async fn write_log(
         };
         for batch in batches {
             shared.counters.increment(Counter::Appends);
-            appends.push_back(writer.append(batch.clone()).map(|result| result.map(|()| batch)));
+            let sent_at = Instant::now();
+            appends.push_back(writer.append(batch.clone()).map(move |result| {
+                shared.timings.appends.record_duration(sent_at.elapsed());
+                result.map(|()| batch)
+            }));
         }
         // Replies come after sending, so that the log does not wait for their wakeups.
         retired_batches.drain(..).for_each(Batch::report_durable);

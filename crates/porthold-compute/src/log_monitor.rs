@@ -190,6 +190,7 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 {
                     last_sample_at = Some(sent_at);
                     monitor.unreached_ends.lock().push_back((sent_at, status.end_lsn));
+                    shared.timings.lag.record_log_end(status.end_lsn, shared.cache.visible_lsn());
                     shared.driver_wakeup.notify_one();
                 }
             }

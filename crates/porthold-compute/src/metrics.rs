@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use porthold_core::metrics::Registry;
+use porthold_core::Lsn;
+use porthold_core::metrics::{Histogram, LagMeter, Registry, WaitHistogram};
 
 use crate::Compute;
 
@@ -33,13 +34,52 @@ porthold_core::define_counters! {
     StatusRounds => "log_status_rounds_total",
 }
 
+/// The durations that a compute measures, besides its cache's.
+pub(crate) struct Timings {
+    /// From queueing a commit to its outcome.
+    pub commit_waits: WaitHistogram,
+    pub log_end_waits: WaitHistogram,
+    pub replay_waits: WaitHistogram,
+    pub appends: Histogram,
+    pub lag: LagMeter,
+}
+
+impl Timings {
+    pub fn new() -> Self {
+        Self {
+            commit_waits: WaitHistogram::new("commit"),
+            log_end_waits: WaitHistogram::new("log_end"),
+            replay_waits: WaitHistogram::new("replay"),
+            appends: Histogram::new(),
+            lag: LagMeter::default(),
+        }
+    }
+
+    fn collect_metrics(&self, visible_lsn: Lsn, registry: &mut Registry) {
+        for waits in [&self.commit_waits, &self.log_end_waits, &self.replay_waits] {
+            waits.collect_metrics(registry);
+        }
+        let help = "The time from sending a batch to the log's acknowledgement.";
+        registry.add_histogram("append_seconds", help, [&self.appends]);
+        self.lag.collect_metrics(visible_lsn, registry);
+    }
+}
+
 impl Compute {
+    /// Returns the compute's and the cache's metrics. [`Registry::encode_text`] formats them for Prometheus.
+    pub fn gather_metrics(&self) -> Registry {
+        let mut registry = Registry::new();
+        self.collect_metrics(&mut registry);
+        registry
+    }
+
     /// Adds the compute's and the cache's measurements to `registry`.
     pub fn collect_metrics(&self, registry: &mut Registry) {
         let shared = &*self.shared;
         shared.cache.collect_metrics(registry);
         shared.counters.collect_metrics(registry);
         let status = self.get_status();
+        shared.timings.collect_metrics(status.visible_lsn, registry);
         let retention = &status.log.retention;
         let lag_bytes =
             shared.log.get_lineage().gaps().count_log_bytes(status.visible_lsn, status.log.end_lsn);

@@ -20,7 +20,7 @@ use crate::inbox::{Inbox, Reply, Request};
 use crate::latest::LatestGroups;
 use crate::lease::Lease;
 use crate::log_monitor::LogMonitor;
-use crate::metrics::Counters;
+use crate::metrics::{Counters, Timings};
 use crate::queue_delay::LogWait;
 use crate::sequencer::Sequencer;
 use crate::uptime::UptimeClock;
@@ -73,6 +73,7 @@ pub(crate) struct Shared {
     /// Wakes the driver for commits, a new log status or a change of `is_replay_paused`.
     pub driver_wakeup: CachePadded<Notify>,
     pub counters: Counters,
+    pub timings: Timings,
 }
 
 impl Shared {

@@ -110,24 +110,33 @@ impl Compute {
             if lsn > cache.visible_lsn() {
                 self.shared.feed.signal_demand();
             }
-            cache.wait_for_lsn(lsn, deadline).await?;
+            let started_at = (lsn > cache.visible_lsn()).then(Deadline::now);
+            let result = cache.wait_for_lsn(lsn, deadline).await;
+            if let Some(started_at) = started_at {
+                self.shared.timings.replay_waits.record_request_wait(started_at.elapsed());
+            }
+            result?;
             if let Some(snapshot) = self.try_snapshot(position)? {
                 return Ok(snapshot);
             }
         }
-        let Position::Min(token) = position else {
-            self.shared.wait_for_log_end(deadline).await?;
-            return Ok(cache.snapshot());
+        let started_at = Deadline::now();
+        let result = match position {
+            // A stale compute answers once it is fresh again, or the read is linearizable.
+            Position::Min(_) => tokio::select! {
+                biased;
+                () = Box::pin(self.shared.wait_until_fresh(deadline)) => self.shared.check_ready(),
+                outcome = self.shared.wait_for_log_end(deadline) => outcome,
+            },
+            _ => self.shared.wait_for_log_end(deadline).await,
         };
-        // A stale compute answers once it is fresh again, or the read is linearizable.
-        tokio::select! {
-            biased;
-            () = Box::pin(self.shared.wait_until_fresh(deadline)) => self.shared.check_ready()?,
-            outcome = self.shared.wait_for_log_end(deadline) => outcome?,
-        }
+        self.shared.timings.log_end_waits.record_request_wait(started_at.elapsed());
+        result?;
         let snapshot = cache.snapshot();
         // Replay may have passed the gap of an import meanwhile.
-        self.check_token(token)?;
+        if let Position::Min(token) = position {
+            self.check_token(token)?;
+        }
         Ok(snapshot)
     }
 }

@@ -90,6 +90,18 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Returns the page that the operation names, or the first of its range.
+    pub fn get_first_page(&self) -> PageId {
+        match *self {
+            Self::Discard { range } => range.first,
+            Self::Write { page, .. }
+            | Self::Add { page, .. }
+            | Self::Check { page, .. }
+            | Self::CheckMin { page, .. }
+            | Self::CheckLsn { page, .. } => page,
+        }
+    }
+
     /// Returns the page, offset and length that the operation reads, if it reads any.
     pub(crate) fn get_read_span(&self) -> Option<(PageId, usize, usize)> {
         match *self {

@@ -34,6 +34,7 @@ pub use porthold_compute::{
     CopySource, ImageOrigin, LEASE_DURATION, LoadedPage, Operation, PageCopy, PageGuard,
     PendingCommit, Position, ReadOptions, Slice, Snapshot, Transaction, create_commit_id,
 };
+pub use porthold_core::metrics::Registry;
 pub use porthold_core::{
     AfterCommit, CommitTicket, Deadline, Error, LockGrant, Lsn, PAGE_SIZE, PageId, PageRange,
     PageWrites, Result, WriteLock,

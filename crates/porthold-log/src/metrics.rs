@@ -2,10 +2,38 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
-use porthold_core::metrics::Registry;
+use parking_lot::Mutex;
+use porthold_core::metrics::{Histogram, Registry};
 
 use crate::shared::Shared;
+
+/// Times the writes of the log's disk.
+#[derive(Default)]
+pub(crate) struct SyncTimer {
+    durations: Histogram,
+    /// A write that hangs adds nothing to `durations`.
+    started_at: Mutex<Option<Instant>>,
+}
+
+impl SyncTimer {
+    /// Runs `write`, which one thread at a time does.
+    pub fn measure_write<T>(&self, write: impl FnOnce() -> T) -> T {
+        let started_at = *self.started_at.lock().insert(Instant::now());
+        let output = write();
+        *self.started_at.lock() = None;
+        self.durations.record_duration(started_at.elapsed());
+        output
+    }
+
+    fn collect_metrics(&self, registry: &mut Registry) {
+        let help = "The time to write and sync each group of entries.";
+        registry.add_histogram("log_sync_seconds", help, [&self.durations]);
+        let age = self.started_at.lock().map_or(Duration::ZERO, |time| time.elapsed());
+        registry.add_gauge("log_pending_sync_seconds", "The age of the write in progress.", age);
+    }
+}
 
 impl Shared {
     pub(crate) fn collect_metrics(&self, registry: &mut Registry) {
@@ -13,6 +41,7 @@ impl Shared {
         self.collect_id_metrics(registry);
         self.collect_subscription_metrics(registry);
         self.collect_storage_metrics(registry);
+        self.sync_timer.collect_metrics(registry);
         self.index.collect_metrics(registry);
     }
 

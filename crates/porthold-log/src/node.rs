@@ -101,6 +101,7 @@ pub async fn start_node_with_options(
         subscribers: Default::default(),
         shard_subscribers: Default::default(),
         shard_cache: Default::default(),
+        sync_timer: Default::default(),
         flow_control: Default::default(),
         term: Default::default(),
         leader_id: Default::default(),

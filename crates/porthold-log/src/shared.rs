@@ -19,6 +19,7 @@ use crate::commit_ids::ArchiveIndex;
 use crate::consensus::ConsensusHandle;
 use crate::flow_control::FlowControl;
 use crate::index::PageIndex;
+use crate::metrics::SyncTimer;
 use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
 use crate::service::ShardCache;
@@ -54,6 +55,7 @@ pub(crate) struct Shared {
     pub shard_subscribers: watch::Sender<Lsn>,
     pub shard_cache: ShardCache,
     pub flow_control: FlowControl,
+    pub sync_timer: SyncTimer,
     /// The Raft term in memory, which may be ahead of the manifest's. It rises before any message of
     /// the new term is sent (invariant 9).
     pub term: AtomicU64,

@@ -23,7 +23,11 @@ pub(crate) async fn check_log_contact(
     loop {
         let sent_at = Instant::now();
         match shared.log.read_status(sent_at + STATUS_TIMEOUT).await {
-            Ok(_) => contact.record_contact(sent_at),
+            Ok(status) => {
+                contact.record_contact(sent_at);
+                let applied_lsn = shared.store.get().get_progress().applied_lsn;
+                shared.lag.record_log_end(status.end_lsn, applied_lsn);
+            }
             Err(error) if warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) => {
                 warned_at = Some(Instant::now());
                 tracing::warn!(%error, "cannot read the log's status");

@@ -97,6 +97,7 @@ async fn start_page_node(
         memtable_frozen: Default::default(),
         run_flushed: Default::default(),
         runs_merged: Default::default(),
+        lag: Default::default(),
         failed_flush_count: 0.into(),
         failure: Default::default(),
         damage_count: 0.into(),
@@ -127,6 +128,7 @@ impl Node for PageNode {
         let (shared, store) = (&self.shared, self.shared.store.get());
         let mut registry = Registry::new();
         store.collect_metrics(&mut registry);
+        shared.lag.collect_metrics(store.get_progress().applied_lsn, &mut registry);
         shared.server.collect_metrics("fetches", &mut registry);
         registry.add_gauge(
             "durable_lsn",

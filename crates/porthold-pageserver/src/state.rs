@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::{Mutex, RwLock};
 use porthold_client::LogClient;
 use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_core::metrics::LagMeter;
 use porthold_core::{Incarnation, LogService, Result};
 use porthold_net::Transport;
 use porthold_protocol::NodeState;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub runs_merged: Notify,
     /// Flushes that have failed since the last one that succeeded.
     pub failed_flush_count: AtomicU64,
+    pub lag: LagMeter,
     pub damage_count: AtomicU64,
     pub rebuild_count: AtomicU64,
 }

@@ -12,6 +12,7 @@ use super::inbox::{Waiter, Waiters};
 use super::limits::{LoadCost, LoadLimits, refuse_if};
 use super::load::{Load, Request};
 use super::plan::LoadPlan;
+use super::waits::{WaitSource, WaitTimer};
 use crate::context::CacheContext;
 use crate::metrics::Counter;
 
@@ -42,6 +43,7 @@ pub(crate) struct Entry {
     fetch_started_at: Option<Instant>,
     /// Whether the time from `fetch_started_at` to the next image is the latency of one fetch.
     is_latency_sample: bool,
+    pub(super) wait_timer: WaitTimer,
 }
 
 impl Entry {
@@ -68,6 +70,7 @@ impl Entry {
             record_bytes: 0,
             is_waiting: false,
             fetch_started_at: Some(now),
+            wait_timer: WaitTimer::default(),
         })
     }
 
@@ -134,17 +137,28 @@ impl Entry {
             return Err(context.describe_fetch_timeout(plan.page, plan.required_lsn));
         }
         match request {
-            Request::Copy { .. } => self.fetch_started_at = None,
+            Request::Copy { source, .. } => {
+                self.fetch_started_at = None;
+                self.wait_timer.start_base_wait(WaitSource::from_copy_source(*source), now);
+            }
             Request::Image(fetch) | Request::DelayedImage { fetch, .. } => {
                 let need_lsn = fetch.request.request.not_modified_since;
                 let must_wait = plan.applied_lsn.is_some_and(|lsn| lsn < need_lsn);
                 self.admit_fetch(context, limits, must_wait, now)?;
+                let source = match must_wait {
+                    true => WaitSource::PAGE_SERVICE_LAG,
+                    false => WaitSource::PAGE_SERVICE,
+                };
+                self.wait_timer.start_base_wait(source, now);
             }
-            Request::Records(request) if plan.max_queue_time.is_some() => {
-                let wait = context.sources.get_records().estimate_wait(request.priority);
-                self.check_queue_time(context, limits, wait, now)?;
+            Request::Records(request) => {
+                if plan.max_queue_time.is_some() {
+                    let wait = context.sources.get_records().estimate_wait(request.priority);
+                    self.check_queue_time(context, limits, wait, now)?;
+                }
+                self.wait_timer.start_records_wait(now);
             }
-            Request::Records(_) | Request::Completion => {}
+            Request::Completion => {}
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ use porthold_core::{Error, Lsn, PageImage, Result};
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::waits::SourceWaits;
 use crate::sync::Mutex;
 
 /// A miss that waits for a load.
@@ -39,11 +40,13 @@ pub(crate) struct Inbox {
     /// The owner is woken by this many outcomes, or by one that is not `Read`.
     pub(crate) awaited_count: usize,
     pub(crate) waker: Option<Waker>,
+    pub(crate) waits: SourceWaits,
 }
 
 impl Waiter {
-    fn deliver_result(&self, result: Result<&PageImage, &Error>, is_plan_outdated: bool) {
+    fn deliver_result(&self, result: Result<&PageImage, &Error>, waiters: &Waiters) {
         let mut inbox = self.inbox.lock();
+        inbox.waits.merge_waits(&waiters.waits);
         let outcome = match result {
             // Invariant 2.
             Ok(image) if (image.page_lsn..=image.through_lsn).contains(&self.lsn) => {
@@ -51,7 +54,7 @@ impl Waiter {
                 Outcome::Read(image.page_lsn, inbox.bytes.len() - self.range.len())
             }
             Ok(_) => Outcome::OtherVersion,
-            Err(_) if is_plan_outdated => Outcome::OutdatedPlan,
+            Err(_) if waiters.is_plan_outdated => Outcome::OutdatedPlan,
             Err(error) => Outcome::Failed(Box::new(error.clone())),
         };
         let is_due = inbox.outcomes.len() + 1 >= inbox.awaited_count
@@ -72,6 +75,8 @@ pub(crate) struct Waiters {
     pub(super) joined: Slab<Waiter>,
     /// Whether they plan again instead of taking the load's error.
     pub(super) is_plan_outdated: bool,
+    /// What the load has waited for.
+    pub(crate) waits: SourceWaits,
 }
 
 impl Waiters {
@@ -89,7 +94,7 @@ impl Waiters {
     pub(crate) fn deliver_result(&self, result: Result<&PageImage, &Error>) {
         let joined = self.joined.iter().map(|(_, waiter)| waiter);
         for waiter in self.first.iter().chain(joined) {
-            waiter.deliver_result(result, self.is_plan_outdated);
+            waiter.deliver_result(result, self);
         }
     }
 }

@@ -30,6 +30,7 @@ mod plan;
 mod roll_forward;
 mod sharing;
 mod table;
+mod waits;
 
 pub(crate) use base::detach_bytes;
 pub(crate) use build::LoadParts;
@@ -40,3 +41,4 @@ pub(crate) use limits::refuse_if;
 pub(crate) use load::{Fetch, Load, Reply, Request};
 pub(crate) use sharing::{Join, JoinPolicy};
 pub(crate) use table::{LoadAddresses, LoadTable, WaiterKey};
+pub(crate) use waits::{SERVICE_NAMES, SourceWaits};

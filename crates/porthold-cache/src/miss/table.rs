@@ -225,7 +225,12 @@ impl LoadTable {
                 entry.record_fetch(result.is_ok(), limits, congestion, now);
             }
             entry.waiters.is_plan_outdated = entry.load.is_plan_outdated(&reply, now);
-            if entry.load.handle_reply(context, history, reply, now)? && !entry.load.is_complete() {
+            let is_records = matches!(reply, Reply::Records(_));
+            let is_awaited = entry.load.handle_reply(context, history, reply, now);
+            if !matches!(is_awaited, Ok(false)) {
+                entry.wait_timer.finish_wait(is_records, now, &mut entry.waiters.waits);
+            }
+            if is_awaited? && !entry.load.is_complete() {
                 entry.collect_requests(context, limits, now, requests)?;
             }
             if let Some(parts) = entry.load.take_parts() {

@@ -112,6 +112,7 @@ fn handle_batch(cache: &Arc<CacheInner>, replies: &mut Batch<(Tag, Reply)>) {
     let mut requests = RequestList::new();
     for (entry, error) in advance_loads(cache, replies, &mut loads, &mut requests) {
         entry.waiters.deliver_result(Err(&error));
+        cache.context.metrics.record_load_waits(&entry.waiters.waits);
     }
     if !loads.is_empty() {
         for load in &mut loads {
@@ -207,6 +208,7 @@ fn finish_loads(cache: &CacheInner, loads: &mut [CompleteLoad]) {
             Some(error) => entry.waiters.deliver_result(Err(error)),
             None => entry.waiters.deliver_result(Ok(load.parts.get_image())),
         }
+        context.metrics.record_load_waits(&entry.waiters.waits);
     }
 }
 

@@ -15,7 +15,7 @@ use super::completion::send_requests;
 use crate::eviction::Placement;
 use crate::inner::CacheInner;
 use crate::metrics::Counter;
-use crate::miss::{Entry, Inbox, JoinPolicy, Load, Outcome, RequestList, Waiter};
+use crate::miss::{Entry, Inbox, JoinPolicy, Load, Outcome, RequestList, SourceWaits, Waiter};
 use crate::read_options::{ReadOptions, Slice};
 use crate::sync::Mutex;
 
@@ -42,6 +42,7 @@ pub struct PendingRead {
     /// Set once the page service has refused `lsn`. It gives the read's error.
     horizon_wait: Option<Pin<Box<dyn Future<Output = Error> + Send + Sync>>>,
     has_failed: bool,
+    waits: SourceWaits,
 }
 
 impl PendingRead {
@@ -68,6 +69,7 @@ impl PendingRead {
             timer: None,
             horizon_wait: None,
             has_failed: false,
+            waits: SourceWaits::default(),
         };
         read.start_misses(output, page_lsns)?;
         Ok(read)
@@ -92,6 +94,9 @@ impl PendingRead {
         assert!(!self.has_failed, "poll_result was called after it returned an error");
         let result = self.poll_read(context, output, page_lsns);
         self.has_failed = matches!(result, Poll::Ready(Err(_)));
+        if result.is_ready() {
+            self.cache.context.metrics.report_read_waits(&self.waits);
+        }
         result
     }
 
@@ -140,8 +145,9 @@ impl PendingRead {
         output: &mut [u8],
         page_lsns: &mut [Lsn],
     ) -> Result<()> {
-        let Inbox { outcomes, bytes, awaited_count, waker } = &mut *self.inbox.lock();
+        let Inbox { outcomes, bytes, awaited_count, waker, waits } = &mut *self.inbox.lock();
         self.pending_count -= outcomes.len();
+        self.waits = *waits;
         for (index, outcome) in outcomes.drain(..) {
             let miss = &mut self.misses[index];
             miss.waiter_key = None;

@@ -12,7 +12,7 @@ use porthold_core::{Error, PageId, Result};
 use super::copy::CopySource;
 use crate::eviction::CopyFilter;
 
-const MAX_SOURCE_COUNT: usize = u8::BITS as usize;
+pub(crate) const MAX_SOURCE_COUNT: usize = u8::BITS as usize;
 
 /// The position of a source in its [`CopySourceList`].
 // With a byte, every load and reply would be copied at odd offsets, which stalls store forwarding.

@@ -13,7 +13,9 @@ mod observer;
 mod services;
 
 pub use copy::{CopySource, PageCopy};
-pub(crate) use copy_list::{Candidates, CopyOutcome, CopySourceList, SourceIndex};
+pub(crate) use copy_list::{
+    Candidates, CopyOutcome, CopySourceList, MAX_SOURCE_COUNT, SourceIndex,
+};
 pub use observer::{CacheEvent, CacheObserver, ImageOrigin, LoadedPage};
 pub use services::CacheServices;
 pub(crate) use services::ServiceSources;

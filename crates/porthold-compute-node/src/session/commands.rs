@@ -3,24 +3,26 @@
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, TryFutureExt};
-use porthold_compute::{PendingRead, Position};
+use porthold_compute::{Operation, PendingRead, Position};
 use porthold_core::{Deadline, Error, Result};
 use porthold_net::Access;
 use porthold_protocol::resp::{Arguments, RespBuffer};
 
+use super::latency::RequestStart;
 use super::latest_reads::LatestRead;
 use super::memory::COMMAND_OVERHEAD_BYTES;
-use super::{Admission, BUFFERS_EXHAUSTED, Class, Completion, Outcome, Scratch, Session, put_tag};
+use super::{Admission, BUFFERS_EXHAUSTED, Class, Outcome, Scratch, Session, box_command, put_tag};
 use crate::arguments::{Keyword, TypedArguments, check_limit, reject_argument};
 use crate::commit::{check_commit_token, parse_commit};
 use crate::confirmation::Confirmation;
 use crate::control::ControlCommand;
 use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
 use crate::local_readers::ForwardedCommand;
-use crate::metrics::Counter;
+use crate::metrics::{Counter, RequestKind};
 use crate::port::PortState;
 use crate::queue_delay::QUERY_DELAY_FACTOR;
 use crate::read::{ReadData, ReadProgress, ReadRequest};
+use crate::slow_log::SlowLogCommand;
 
 /// An estimate of what a running commit holds for each argument, besides the argument's bytes. An
 /// operation has four, and needs its parsed form, its slice and its entry in the overlay.
@@ -72,6 +74,7 @@ impl<'a> Session<'a> {
         match progress {
             ReadProgress::Finished => {
                 self.counters.increment(Counter::ImmediateReads);
+                self.count_immediate_read(request, started_at);
                 self.put_read(tag, request, read_data, output);
                 return Ok(Admission::Accepted);
             }
@@ -86,15 +89,22 @@ impl<'a> Session<'a> {
                 self.add_latest_read(LatestRead { tag, request, started_at, reply_bytes });
             }
             ReadProgress::NotStarted if self.check_reservation(may_wait, output)? => {
-                self.push_command(
-                    reply_bytes,
-                    execute_read(request.clone(), self.port, started_at),
-                );
+                self.push_unstarted_read(request.clone(), reply_bytes, started_at);
             }
             ReadProgress::NotStarted => return Ok(Admission::Deferred),
         }
         self.counters.increment(Counter::DeferredReads);
         Ok(Admission::Accepted)
+    }
+
+    pub(super) fn push_unstarted_read(
+        &mut self,
+        request: ReadRequest,
+        reply_bytes: usize,
+        started_at: Deadline,
+    ) {
+        let start = Some(self.describe_read(&request, started_at));
+        self.push_request(reply_bytes, start, execute_read(request, self.port, started_at));
     }
 
     /// Adds a read whose `data` lacks the slices that `read` loads.
@@ -106,7 +116,8 @@ impl<'a> Session<'a> {
         started_at: Deadline,
     ) {
         let compute = &self.port.compute;
-        self.push_command(request.estimate_reply_bytes(), async move {
+        let start = Some(self.describe_read(&request, started_at));
+        self.push_request(request.estimate_reply_bytes(), start, async move {
             let data = match data.finish_read(read).await {
                 Err(error) if request.can_restart_after(&error, compute) => {
                     // Boxing the rare path keeps a read's future small.
@@ -162,15 +173,17 @@ impl<'a> Session<'a> {
         if let Some(backlog) = &mut self.commit_backlog {
             backlog.record_start(transaction.operations.len(), request_bytes, Instant::now());
         }
+        let page = transaction.operations.first().map(Operation::get_first_page);
+        let start = Some(self.describe_start(RequestKind::Commit, page, self.get_arrival_time()));
         let finish_commit =
             move |result| check_commit_token(compute, token, result).map(Outcome::Commit);
         if self.tag.is_some() {
             let commit = compute.commit_with_token(transaction, token, deadline);
-            self.push_command(commit_bytes, commit.map(finish_commit));
+            self.push_request(commit_bytes, start, commit.map(finish_commit));
         } else {
             let order = &mut self.state.commit_order;
             let commit = compute.commit_after_with_token(order, transaction, token, deadline);
-            self.push_command(commit_bytes, commit.map(finish_commit));
+            self.push_request(commit_bytes, start, commit.map(finish_commit));
         }
         Ok(Admission::Accepted)
     }
@@ -212,6 +225,17 @@ impl<'a> Session<'a> {
                 port.compute.try_snapshot(Position::Latest)?;
                 port.compute.cache().prefetch(pages);
                 output.put_ok();
+            }
+            b"SLOWLOG" => {
+                self.state.handshake.require_access(Access::ReadOnly)?;
+                let command = SlowLogCommand::parse(arguments)?;
+                if command == SlowLogCommand::Reset {
+                    self.state.handshake.require_access(Access::ReadWrite)?;
+                }
+                if !self.reserve_for_command(command.get_max_reply_bytes(), output)? {
+                    return Ok(Admission::Deferred);
+                }
+                port.slow_log.execute_command(command, output);
             }
             b"PRIMARY" => {
                 self.state.handshake.require_access(Access::ReadWrite)?;
@@ -292,9 +316,19 @@ impl<'a> Session<'a> {
         bytes: usize,
         command: impl Future<Output = Result<Outcome>> + Send + 'a,
     ) {
+        self.push_request(bytes, None, command);
+    }
+
+    /// As [`Self::push_command`]. With `start`, the command's latency is measured.
+    fn push_request(
+        &mut self,
+        bytes: usize,
+        start: Option<RequestStart>,
+        command: impl Future<Output = Result<Outcome>> + Send + 'a,
+    ) {
         let (bytes, tag) = (bytes + COMMAND_OVERHEAD_BYTES, self.tag);
         self.memory.running_bytes += bytes;
-        let command = command.map(move |result| Completion { result, bytes, tag }).boxed();
+        let command = box_command(command, bytes, tag, start);
         match tag {
             Some(_) => self.tagged.push(command),
             None => self.ordered.push_back(command),

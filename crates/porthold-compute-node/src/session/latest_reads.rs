@@ -4,7 +4,6 @@ use futures::FutureExt;
 use porthold_compute::Position;
 use porthold_core::{Deadline, Lsn, Result};
 
-use super::commands::execute_read;
 use super::memory::COMMAND_OVERHEAD_BYTES;
 use super::{Completion, Outcome, Session};
 use crate::read::{ReadData, ReadProgress, ReadRequest};
@@ -33,7 +32,7 @@ impl Session<'_> {
         let confirmation = async move {
             let snapshot = compute.snapshot(Position::Latest, deadline).await;
             let outcome = Outcome::LatestReads(reads, snapshot.map(|snapshot| snapshot.lsn()));
-            Completion { result: Ok(outcome), bytes, tag: None }
+            Completion { result: Ok(outcome), bytes, tag: None, start: None, waits: Vec::new() }
         };
         self.tagged.push(confirmation.boxed());
     }
@@ -52,13 +51,16 @@ impl Session<'_> {
             }
             self.tag = tag;
             match request.start(&self.port.compute, &mut data, Some(started_at)) {
-                Ok(ReadProgress::Finished) => self.put_read(tag, &request, &data, output),
+                Ok(ReadProgress::Finished) => {
+                    self.count_immediate_read(&request, started_at);
+                    self.put_read(tag, &request, &data, output);
+                }
                 Ok(ReadProgress::Loading(read)) => {
                     let data = request.copy_data(&data);
                     self.push_loading_read(request, data, read, started_at);
                 }
                 Ok(ReadProgress::NotStarted) => {
-                    self.push_command(reply_bytes, execute_read(request, self.port, started_at));
+                    self.push_unstarted_read(request, reply_bytes, started_at);
                 }
                 Err(error) => self.put_error(tag, &error, output),
             }

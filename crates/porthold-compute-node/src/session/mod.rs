@@ -14,6 +14,7 @@
 //! answered as soon as it ends, as if it had a connection of its own.
 
 mod commands;
+mod latency;
 mod latest_reads;
 mod look_ahead;
 mod memory;
@@ -26,11 +27,13 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
 use porthold_compute::{CommitOrder, Position};
+use porthold_core::metrics::{WaitList, track_waits};
 use porthold_core::{Deadline, Error, Lsn, Result};
 use porthold_net::{Access, ConnectionPermit, PeerKind};
 use porthold_protocol::resp::{Arguments, RespBuffer};
 
 use self::commands::execute_read;
+use self::latency::{ImmediateReads, RequestStart};
 use self::latest_reads::LatestRead;
 pub(crate) use self::look_ahead::LOOK_AHEAD_BYTES;
 use self::look_ahead::LookAhead;
@@ -100,6 +103,20 @@ struct Completion {
     /// Its part of `SessionMemory::running_bytes`.
     bytes: usize,
     tag: Option<u64>,
+    /// Set for a read or a commit.
+    start: Option<RequestStart>,
+    waits: WaitList,
+}
+
+/// Returns `command` as a running command that has reserved `bytes`.
+fn box_command<'a>(
+    command: impl Future<Output = Result<Outcome>> + Send + 'a,
+    bytes: usize,
+    tag: Option<u64>,
+    start: Option<RequestStart>,
+) -> BoxFuture<'a, Completion> {
+    let complete = move |(result, waits)| Completion { result, bytes, tag, start, waits };
+    track_waits(command).map(complete).boxed()
 }
 
 /// What a connection remembers between commands. It moves with the connection to another loop.
@@ -149,6 +166,7 @@ pub(crate) struct Session<'a> {
     confirmation: Option<Confirmation>,
     /// The tagged `LATEST` reads since the replies were last polled.
     latest_reads: Vec<LatestRead>,
+    immediate_reads: Option<ImmediateReads>,
     pub(crate) memory: SessionMemory<'a>,
 }
 
@@ -167,6 +185,7 @@ impl<'a> Session<'a> {
             is_deep_pipeline: false,
             confirmation: None,
             latest_reads: Vec::new(),
+            immediate_reads: None,
             memory: SessionMemory::new(port),
         }
     }
@@ -383,7 +402,10 @@ impl<'a> Session<'a> {
         if !self.latest_reads.is_empty() {
             self.confirm_latest_reads();
         }
-        while let Poll::Ready(Some(Completion { result, bytes, tag })) = self.poll_next(context) {
+        let mut now = None;
+        while let Poll::Ready(Some(completion)) = self.poll_next(context) {
+            let Completion { result, bytes, tag, start, waits } = completion;
+            let has_failed = result.is_err();
             match result {
                 Ok(Outcome::Read(mut request, data))
                     if tag.is_none()
@@ -395,8 +417,7 @@ impl<'a> Session<'a> {
                     request.repeat_lsn = Some(self.state.session_lsn);
                     self.counters.increment(Counter::RepeatedReads);
                     let read = execute_read(request, self.port, Deadline::now());
-                    let read = read.map(move |result| Completion { result, bytes, tag });
-                    self.ordered.push_front(read.boxed());
+                    self.ordered.push_front(box_command(read, bytes, tag, start));
                     continue;
                 }
                 Ok(Outcome::Read(request, data)) => self.put_read(tag, &request, &data, output),
@@ -422,6 +443,15 @@ impl<'a> Session<'a> {
                     }
                 }
                 Err(error) => self.put_error(tag, &error, output),
+            }
+            if let Some(start) = start {
+                self.record_replies(
+                    start,
+                    1,
+                    waits,
+                    has_failed,
+                    *now.get_or_insert_with(Instant::now),
+                );
             }
             self.memory.running_bytes -= bytes;
             has_finished = true;

@@ -9,5 +9,6 @@ mod model;
 mod overload;
 mod pipelining;
 mod security;
+mod slow_log;
 mod tags;
 mod tokens;

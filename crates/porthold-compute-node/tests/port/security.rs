@@ -50,6 +50,8 @@ async fn serves_nothing_before_authentication() {
         "PAGE.PREFETCH 1",
         "SNAPSHOT.LIST",
         "CACHE.CLEAR",
+        "SLOWLOG GET",
+        "CONFIG SET slowlog-log-slower-than 0",
     ] {
         client.call(command).await.expect_error("NOAUTH ");
     }

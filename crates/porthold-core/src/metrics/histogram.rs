@@ -22,21 +22,37 @@ pub struct Histogram {
     bucket_counts: [AtomicU64; BUCKET_COUNT],
 }
 
+/// Returns the index of the bucket of `duration`, and `duration` in microseconds, rounded up.
+#[inline]
+fn locate_bucket(duration: Duration) -> (usize, u64) {
+    let duration_us = (duration.as_secs().saturating_mul(1_000_000))
+        .saturating_add(duration.subsec_nanos().div_ceil(1_000).into());
+    (BUCKET_BOUNDS_US.partition_point(|&bound_us| bound_us < duration_us), duration_us)
+}
+
 impl Histogram {
+    /// Creates an empty histogram.
+    pub const fn new() -> Self {
+        Self { sum_us: AtomicU64::new(0), bucket_counts: [const { AtomicU64::new(0) }; _] }
+    }
+
     /// Counts one event that took `duration`.
     #[inline]
     pub fn record_duration(&self, duration: Duration) {
-        self.record_events(duration, 1);
+        let (index, duration_us) = locate_bucket(duration);
+        self.bucket_counts[index].fetch_add(1, Relaxed);
+        self.sum_us.fetch_add(duration_us, Relaxed);
     }
 
-    /// Counts `event_count` events that each took `duration`.
+    /// Counts `event_count` events that each took `duration`, without an atomic read-modify-write.
+    /// Concurrent writers lose counts.
     #[inline]
-    pub fn record_events(&self, duration: Duration, event_count: u64) {
-        let duration_us = (duration.as_secs().saturating_mul(1_000_000))
-            .saturating_add(duration.subsec_nanos().div_ceil(1_000).into());
-        let index = BUCKET_BOUNDS_US.partition_point(|&bound_us| bound_us < duration_us);
-        self.bucket_counts[index].fetch_add(event_count, Relaxed);
-        self.sum_us.fetch_add(duration_us.saturating_mul(event_count), Relaxed);
+    pub fn record_exclusive(&self, duration: Duration, event_count: u64) {
+        let (index, duration_us) = locate_bucket(duration);
+        let (count, sum_us) = (&self.bucket_counts[index], &self.sum_us);
+        count.store(count.load(Relaxed) + event_count, Relaxed);
+        let added_us = duration_us.wrapping_mul(event_count);
+        sum_us.store(sum_us.load(Relaxed).wrapping_add(added_us), Relaxed);
     }
 
     /// Returns the counts so far.
@@ -113,8 +129,8 @@ mod tests {
         let earlier = histogram.take_snapshot();
         assert_eq!(earlier.estimate_quantile(0.5), Some(Duration::from_secs(30)));
         // A bound belongs to the bucket below it.
-        histogram.record_events(Duration::from_millis(2), 98);
-        histogram.record_events(Duration::from_nanos(50_000_001), 2);
+        histogram.record_exclusive(Duration::from_millis(2), 98);
+        histogram.record_exclusive(Duration::from_nanos(50_000_001), 2);
         let increase = histogram.take_snapshot().compute_increase(&earlier);
         assert_eq!(increase.count_events(), 100);
         assert_eq!(increase.compute_mean(), Some(Duration::from_micros(2_960)));

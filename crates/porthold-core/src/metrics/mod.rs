@@ -6,8 +6,14 @@
 
 mod counters;
 mod histogram;
+mod lag;
 mod registry;
+mod striped;
+mod waits;
 
 pub use counters::{CounterKind, CounterSet};
 pub use histogram::{BUCKET_BOUNDS_US, Histogram, HistogramSnapshot};
+pub use lag::LagMeter;
 pub use registry::{MetricValue, Registry, Series};
+pub use striped::{WaitHistogram, get_thread_index};
+pub use waits::{MIN_LISTED_WAIT, WaitList, report_wait, track_waits};

@@ -124,14 +124,16 @@ impl Registry {
         self.add_value(series.into(), help, Value::Gauge(value.to_sample()));
     }
 
-    /// Adds to a histogram, whose name ends in `_seconds`.
-    pub fn add_histogram(
+    /// Adds the sum of `histograms` to a histogram, whose name ends in `_seconds`.
+    pub fn add_histogram<'a>(
         &mut self,
         series: impl Into<Series>,
         help: &'static str,
-        histogram: &Histogram,
+        histograms: impl IntoIterator<Item = &'a Histogram>,
     ) {
-        self.add_value(series.into(), help, Value::Histogram(histogram.take_snapshot().into()));
+        let mut total = Box::<HistogramSnapshot>::default();
+        histograms.into_iter().for_each(|histogram| total.add_events(&histogram.take_snapshot()));
+        self.add_value(series.into(), help, Value::Histogram(total));
     }
 
     /// Sets a gauge, whether or not it has a value.
@@ -279,7 +281,7 @@ mod tests {
         let mut registry = Registry::new();
         for _ in 0..2 {
             counters.collect_metrics(&mut registry);
-            registry.add_histogram("wait_seconds", "Waits.", &histogram);
+            registry.add_histogram("wait_seconds", "Waits.", [&histogram]);
             registry.set_gauge(Series::new("info").with_label("node", "a\"b"), "The node.", true);
         }
         assert_eq!(registry["reads_total"], 6.0);

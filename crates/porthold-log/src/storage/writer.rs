@@ -50,8 +50,10 @@ impl DiskWriter {
             let mut output = SegmentOutput::open(storage)?;
             while let Ok(first) = receiver.recv() {
                 let requests: Vec<_> = [first].into_iter().chain(receiver.try_iter()).collect();
-                requests.iter().try_for_each(|request| output.write_request(request))?;
-                output.sync()?;
+                shared.sync_timer.measure_write(|| {
+                    requests.iter().try_for_each(|request| output.write_request(request))?;
+                    output.sync()
+                })?;
                 let evicted =
                     storage.table.write().mark_synced(output.end, shared.options.tail_bytes);
                 completions.send_modify(|count| *count += requests.len() as u64);

@@ -6,6 +6,7 @@ use porthold_core::metrics::Registry;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::file_usage::collect_file_metrics;
+use super::worker_delay::collect_worker_metrics;
 
 /// Returns the CPU time that the host has withheld from this machine since it booted.
 fn read_steal_seconds() -> Option<f64> {
@@ -28,6 +29,7 @@ pub fn collect_process_metrics(registry: &mut Registry) {
         }
     }
     collect_file_metrics(registry);
+    collect_worker_metrics(registry);
     let traffic = porthold_net::measure_traffic();
     for (name, help, value) in [
         ("network_bytes_received_total", "TCP payload received.", traffic.received_bytes),

@@ -4,6 +4,7 @@ mod admin_server;
 mod file_usage;
 mod metrics;
 mod resources;
+mod worker_delay;
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -128,6 +129,7 @@ async fn serve_node(
         listener,
     };
     file_usage::start_file_usage_sampler(context.data_directory.clone())?;
+    worker_delay::start_worker_probes(transport.workers());
     let rebuild_marker = directory.find_rebuild_marker();
     // The role's threads may write until the process exits, so only the exit releases the lock.
     std::mem::forget(directory);

@@ -159,8 +159,11 @@ fn adds_and_removes_a_replica_and_reports_health_and_metrics() {
     let lsn_line = metrics.lines().find_map(|line| line.strip_prefix("porthold_lsn "));
     assert!(lsn_line.unwrap().parse::<u64>().unwrap() >= lsn);
     let frame = workspace.run("top --interval 10ms replica-*");
+    let has_row = |name| frame.lines().any(|line| line.starts_with(name));
     assert!(
-        frame.starts_with("7/7 running") && frame.contains("replica-0") && !frame.contains("log-0"),
+        frame.starts_with("7/7 running   log leader log-")
+            && has_row("replica-0")
+            && !has_row("log-0"),
         "{frame}"
     );
 

@@ -20,6 +20,7 @@ mod log_disk;
 mod log_rejoin;
 mod many_epochs;
 mod mark_restored;
+mod monitoring;
 mod peer_reads;
 mod prewarm;
 mod readiness;

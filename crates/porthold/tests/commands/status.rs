@@ -67,7 +67,8 @@ fn top_counts_no_refused_commit() {
         });
         let get_commit_rates = || {
             let frame = workspace.run("top primary replica-0");
-            let rows = frame.lines().skip(3).map(|row| row.split_whitespace().nth_back(3));
+            let rows = frame.lines().skip_while(|line| !line.starts_with("NAME")).skip(1);
+            let rows = rows.map(|row| row.split_whitespace().nth_back(3));
             Vec::from_iter(rows.map(|rate| rate.unwrap().parse::<u32>().unwrap()))
         };
         let rates = retry_until_ok(|| {
