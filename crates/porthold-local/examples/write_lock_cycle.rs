@@ -26,7 +26,12 @@ fn get_monotonic_ns() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-fn read_page(reader: &mut Reader, grant: &LockGrant, page: PageId, output: &mut [u8]) -> Result<()> {
+fn read_page(
+    reader: &mut Reader,
+    grant: &LockGrant,
+    page: PageId,
+    output: &mut [u8],
+) -> Result<()> {
     reader.read(Snapshot::from_lsn(grant.snapshot_lsn), page, 0, output)?;
     grant.changes.apply_to_slice(grant.snapshot_lsn, page, 0, output);
     Ok(())

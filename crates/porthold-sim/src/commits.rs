@@ -73,7 +73,7 @@ impl World {
 }
 
 impl Call {
-    fn get_compute(&self) -> &Compute {
+    pub fn get_compute(&self) -> &Compute {
         self.engine.as_compute().expect("clients send writes only to computes")
     }
 

@@ -30,6 +30,7 @@ mod sessions;
 mod shared_memory;
 mod simulation;
 mod world;
+mod write_lock;
 
 pub use context::Coverage;
 pub use runner::{Failure, Report, replay_seed, run_seeds};

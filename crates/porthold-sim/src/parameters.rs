@@ -33,6 +33,8 @@ pub(crate) struct Parameters {
     /// Whether the computes relay the log to each other.
     pub has_relays: bool,
     pub has_copy_sources: bool,
+    /// Whether some writers use the write lock.
+    pub has_write_lock: bool,
     /// How far the page copies stay behind the log, besides their faults.
     pub page_lag: Duration,
     pub log_options: LogOptions,
@@ -89,6 +91,7 @@ impl Parameters {
             has_shared_memory,
             has_relays,
             has_copy_sources: context.draw_bool(0.3),
+            has_write_lock: context.draw_bool(0.25),
             page_lag: context.draw_millis(0..=context.choose(&[0, 0, 30, 200, 5000])),
             log_options: LogOptions {
                 supports_page_changes: context.draw_bool(0.75),

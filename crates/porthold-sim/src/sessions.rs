@@ -147,6 +147,7 @@ impl Session {
                 context.count("client.late_resend");
                 world.send_commit(&transaction).await;
             }
+            (5..=9, _) if world.parameters.has_write_lock => world.send_locked_commit().await,
             _ => self.settle_new_commit().await,
         }
     }
@@ -189,7 +190,7 @@ impl World {
     }
 
     /// Returns the writer, or sometimes another compute, which may be a deposed primary.
-    fn draw_compute(&self) -> Option<Endpoint> {
+    pub fn draw_compute(&self) -> Option<Endpoint> {
         let World { context, parameters, .. } = self;
         self.get_endpoint(match context.draw_bool(0.2) {
             true => context.draw_index(parameters.compute_count),

@@ -130,5 +130,8 @@ impl Simulation {
         endpoint.expect("a running node has one").crashed.set(()).expect("a process crashes once");
         node.world.checker.lock().forget_node(node_index);
         node.collect_coverage(&mut self.coverage);
+        // Dropping a holder of the write lock evaluates commits, unless the driver is dropped first.
+        // The seed does not fix that order, so they must draw no refusal.
+        node.log_link.conditions.lock().refusal_probability = 0.0;
     }
 }

@@ -33,6 +33,8 @@ const EXPECTED_EVENTS: &str = "
     late_attempt.conflict late_attempt.expired late_attempt.ok
     late_attempt.after_failover.conflict late_attempt.after_failover.ok
     replay.abandoned replay.suspended routing.hedge routing.retry run.audited fault.clock_step
+    lock.hold.ok lock.hold.unknown lock.waited lock.read_pending_change lock.resolved.ok
+    lock.resolved.loading lock.resolved.after_failover
     snapshot.loading snapshot.ok snapshot.timeout snapshot.too_old
 ";
 

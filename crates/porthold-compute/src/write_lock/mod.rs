@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use porthold_core::{
-    AfterCommit, CommitId, Epoch, Error, HoldStart, IdAge, LockGeneration, LockedCommitId, Lsn,
-    Outcome, Result, describe_lost_hold, format_lsn_id,
+    AfterCommit, Epoch, Error, HoldStart, IdAge, LockGeneration, LockedCommitId, Lsn, Outcome,
+    Result, describe_lost_hold,
 };
 
 pub(crate) use self::queue::LockQueue;
@@ -278,7 +278,7 @@ impl LockSession {
             return Err(Error::Unavailable("this writer does not hold the write lock".into()));
         };
         let age = if is_resolvable { IdAge::LSN } else { IdAge::WITHOUT_RESEND };
-        let outcome = Outcome { age, ..Outcome::new(hash_locked_commit_id(id), 0) };
+        let outcome = Outcome { age, ..Outcome::new(hash_commit_id(&id.format_text()), 0) };
         let result = self.run_sequenced(|session, sequencer| {
             if !sequencer.lock.is_held_by(id.generation.number) {
                 return Err(describe_lost_hold(id.generation));
@@ -323,7 +323,7 @@ impl LockSession {
         if id.generation.epoch > self.epoch {
             return Err(Error::ReadOnly { primary: None });
         }
-        let stored_id = hash_locked_commit_id(id);
+        let stored_id = hash_commit_id(&id.format_text());
         self.run_sequenced(|session, sequencer| {
             let entry = sequencer.ids.find_entry(stored_id);
             let forgotten_lsn = sequencer.ids.get_forgotten_lsn();
@@ -346,9 +346,4 @@ impl Drop for LockSession {
         self.release();
         self.flush();
     }
-}
-
-fn hash_locked_commit_id(id: LockedCommitId) -> CommitId {
-    let suffix = format!("write-lock:{}:{}", id.generation, id.index);
-    hash_commit_id(&format_lsn_id(id.after_lsn, suffix.as_bytes()))
 }

@@ -17,3 +17,4 @@ mod pipeline;
 mod replica;
 mod retention;
 mod serializability;
+mod write_lock;

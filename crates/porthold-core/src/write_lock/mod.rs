@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub use self::page_writes::{PageWrite, PageWrites};
 pub use self::pending_changes::PendingChanges;
-use crate::{Epoch, Error, Lsn, Result};
+use crate::{Epoch, Error, Lsn, Result, format_lsn_id};
 
 /// How long a position in the queue outlasts the call of [`WriteLock::acquire`] that took it.
 pub const LOCK_RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
@@ -58,6 +58,14 @@ pub struct LockedCommitId {
     pub after_lsn: Lsn,
     /// The number of earlier commits in the hold.
     pub index: u64,
+}
+
+impl LockedCommitId {
+    /// Returns the commit's id in the form of a client's, which the log stores a hash of.
+    pub fn format_text(self) -> Vec<u8> {
+        let suffix = format!("write-lock:{}:{}", self.generation, self.index);
+        format_lsn_id(self.after_lsn, suffix.as_bytes())
+    }
 }
 
 /// What a holder builds on: the snapshot at `snapshot_lsn`, under `changes`.

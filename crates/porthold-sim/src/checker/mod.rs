@@ -13,6 +13,7 @@ use porthold_compute::Position;
 use porthold_core::{Error, LogBatch, LogService, Lsn, PageId, Record, Retention};
 use porthold_memory::MemoryLog;
 
+pub(crate) use self::outcomes::CommitStart;
 use self::outcomes::Outcomes;
 use crate::context::{Context, require, trace};
 use crate::counting_redo::extend_image;

@@ -71,6 +71,8 @@ impl Outcomes {
             // Clients drop the LSNs that the restore has lost.
             inherited: (newest.map(|record| self.transactions[&record.id].transaction.clone()))
                 .filter(|transaction| find_highest_lsn(transaction) <= end_lsn)
+                // A commit under the write lock is never sent again.
+                .filter(|transaction| !transaction.id.windows(10).any(|it| it == b"write-lock"))
                 .collect(),
             ..Self::new(self.remembered_count)
         }
