@@ -11,6 +11,7 @@ use crate::inner::CacheInner;
 use crate::pool::FramePool;
 use crate::read::load_concurrently;
 use crate::snapshot::Snapshot;
+use crate::source::CacheEvent;
 use futures::{StreamExt, stream};
 
 /// Frames visited for each hold of the lock by an operation on the whole cache.
@@ -118,7 +119,10 @@ impl Cache {
 
     /// Drops every cached page. Reads in progress and guards are unaffected.
     pub fn clear(&self) {
-        self.0.state.lock().pool.abandon_stale_frames();
+        let mut state = self.0.state.lock();
+        state.pool.abandon_stale_frames();
+        self.0.context.notify_observers(CacheEvent::Cleared);
+        drop(state);
         self.sweep_frames(0, FramePool::remove_pages);
     }
 

@@ -108,7 +108,12 @@ fn get_physical_memory_bytes() -> u64 {
     info.totalram * u64::from(info.mem_unit)
 }
 
-pub(crate) fn check_memory_size(name: &str, bytes: u64) -> Result<()> {
+/// Checks `bytes`, the value of the setting `name`, against the memory of this machine and cgroup.
+///
+/// # Errors
+///
+/// [`Error::Invalid`], which names the setting.
+pub fn check_memory_size(name: &str, bytes: u64) -> Result<()> {
     let limit = get_physical_memory_bytes();
     if bytes > limit {
         return Err(Error::Invalid(format!(

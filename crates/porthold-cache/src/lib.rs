@@ -51,7 +51,7 @@ mod tuning;
 pub use attached::AttachedCache;
 pub use builder::CacheBuilder;
 pub use cache::Cache;
-pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig};
+pub use config::{CacheConfig, LastWrittenKind, SharedMemoryConfig, check_memory_size};
 pub use explain::Explanation;
 pub use frames::PageGuard;
 pub use hot_set::{CacheStatus, HotSet};

@@ -105,6 +105,7 @@ pub async fn start_node_with(
     config.cache.shared_memory = shared_memory_path
         .clone()
         .map(|path| SharedMemoryConfig { path, database: cluster.database });
+    config.ssd = ComputeConfig::describe_ssd(cluster, &node.name, Some(&context.data_directory));
     config.is_attachable = true;
     config.cache.preallocate = transport.workers().are_pinned();
     let membership = Membership::new(&context);

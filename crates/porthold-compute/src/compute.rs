@@ -7,6 +7,7 @@ use porthold_cache::{Cache, CacheBuilder, CacheServices, CacheWriter};
 use porthold_core::{
     Deadline, Error, LogFeed, LogIndex, LogService, LogStatus, Lsn, PageService, PatchRedo, Result,
 };
+use porthold_ssd::SsdTier;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::timeout_at;
@@ -122,6 +123,9 @@ impl Compute {
         }
         self.tasks.stop();
         self.shared.driver_exit.wait().await;
+        if let Some(ssd) = &self.shared.ssd {
+            ssd.close(deadline).await;
+        }
     }
 
     /// Stops or resumes a replica's replay, for fault injection. A promotion resumes it.
@@ -188,6 +192,13 @@ pub(crate) fn create_shared(
     if config.is_attachable {
         builder = builder.allow_readers();
     }
+    let mut ssd = None;
+    if let Some(ssd_config) = &config.ssd {
+        let tier = SsdTier::open(ssd_config.clone(), log.clone())?;
+        let tier = Arc::new(tier.with_other_sources(config.copy_sources.clone()));
+        builder = builder.add_copy_source(tier.clone()).add_observer(tier.clone());
+        ssd = Some(tier);
+    }
     for source in &config.copy_sources {
         builder = builder.add_copy_source(source.clone());
     }
@@ -198,6 +209,7 @@ pub(crate) fn create_shared(
     let divergence = cache.get_divergence_latch().clone();
     let shared = Arc::new(Shared {
         cache,
+        ssd,
         is_candidate: config.is_candidate.into(),
         elector_wakeup: Default::default(),
         config,

@@ -1,11 +1,13 @@
 //! A compute's configuration.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_cache::{CacheConfig, CacheObserver, CopySource, LastWrittenKind};
 use porthold_config::{ClusterConfig, LastWritten, NodeConfig, Role, Settings};
 use porthold_core::{Error, PAGE_SIZE, REMEMBERED_COMMIT_IDS, Result, WallClock, WriterIdentity};
+use porthold_ssd::SsdConfig;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::commit_ids::CommitIdTable;
@@ -34,7 +36,9 @@ pub struct ComputeConfig {
     pub page_count: u64,
     /// The cache's configuration.
     pub cache: CacheConfig,
-    /// The sources that a miss asks, in this order, before the page service.
+    /// The tier on a local SSD, which a miss asks first.
+    pub ssd: Option<SsdConfig>,
+    /// The sources that a miss asks next, in this order, before the page service.
     pub copy_sources: Vec<Arc<dyn CopySource>>,
     /// The observers of the cache. Each follows one cache, so another compute needs its own.
     pub cache_observers: Vec<Arc<dyn CacheObserver>>,
@@ -84,6 +88,23 @@ impl ComputeConfig {
         Self::from_settings(name, cluster.page_count, &cluster.settings)
     }
 
+    /// Returns the SSD tier of the compute `name` of `cluster`, if that has one. Without an
+    /// `ssd_cache_directory` it is in `default_directory`, or else there is none.
+    pub fn describe_ssd(
+        cluster: &ClusterConfig,
+        name: &str,
+        default_directory: Option<&Path>,
+    ) -> Option<SsdConfig> {
+        let settings = &cluster.settings;
+        let size_bytes = Some(settings.ssd_cache_size.as_u64()).filter(|&size| size > 0)?;
+        let directory = settings.ssd_cache_directory.as_deref().or(default_directory)?;
+        let mut config =
+            SsdConfig::new(directory.join(format!("{name}.ssd")), cluster.database, size_bytes);
+        config.record_memory_bytes = settings.ssd_record_memory.as_u64();
+        config.daily_write_bytes = settings.ssd_daily_writes.as_u64();
+        Some(config)
+    }
+
     /// Returns the configuration of the compute `node` of `cluster`.
     pub fn for_node(cluster: &ClusterConfig, node: &NodeConfig) -> Self {
         Self {
@@ -125,6 +146,7 @@ impl ComputeConfig {
                 seed: xxh3_64(name.as_bytes()),
                 ..CacheConfig::default()
             },
+            ssd: None,
             copy_sources: Vec::new(),
             cache_observers: Vec::new(),
             is_attachable: false,
@@ -162,6 +184,12 @@ impl ComputeConfig {
             return Err(Error::Invalid(format!(
                 "page_size={} is not {PAGE_SIZE}, the page size of the log's record format",
                 self.cache.page_size
+            )));
+        }
+        if let Some(ssd) = self.ssd.as_ref().filter(|ssd| ssd.page_size != PAGE_SIZE) {
+            return Err(Error::Invalid(format!(
+                "the SSD tier's page_size={} is not {PAGE_SIZE}",
+                ssd.page_size
             )));
         }
         if self.remembered_commit_ids > CommitIdTable::MAX_CAPACITY {

@@ -70,6 +70,7 @@ pub use porthold_cache::{
     ImageOrigin, LastWrittenKind, LoadedPage, PageCopy, PageGuard, PendingRead, ReadOptions,
     ReadSource, SharedMemoryConfig, Slice, Snapshot,
 };
+pub use porthold_ssd::{SSD_SOURCE_NAME, SsdConfig};
 pub use snapshot::Position;
 pub use transaction::{Operation, Transaction, create_commit_id, hash_commit_id};
 pub use write_lock::{

@@ -78,6 +78,9 @@ impl Compute {
         let shared = &*self.shared;
         shared.cache.collect_metrics(registry);
         shared.counters.collect_metrics(registry);
+        if let Some(ssd) = &shared.ssd {
+            ssd.collect_metrics(registry);
+        }
         let status = self.get_status();
         shared.timings.collect_metrics(status.visible_lsn, registry);
         let retention = &status.log.retention;

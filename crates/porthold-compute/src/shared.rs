@@ -11,6 +11,7 @@ use porthold_cache::Cache;
 use porthold_core::{
     DivergenceLatch, Epoch, Error, LogFeed, LogService, Lsn, LsnGaps, Result, lock_spinning,
 };
+use porthold_ssd::SsdTier;
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::Instant;
 
@@ -35,6 +36,7 @@ pub(crate) struct Shared {
     /// Serves the records and the status of `log`.
     pub feed: Box<dyn LogFeed>,
     pub cache: Cache,
+    pub ssd: Option<Arc<SsdTier>>,
     pub monitor: LogMonitor,
     pub latest_groups: LatestGroups,
     pub uptime: UptimeClock,

@@ -30,6 +30,20 @@ pub struct Settings {
     /// Bounds a compute's log tail and last-written index.
     #[serde(with = "serde_size")]
     pub log_memory: ByteSize,
+    /// The size of each compute's tier on a local SSD, or 0 for none.
+    // It spares most fetches once the working set exceeds memory. Off by default because only the operator
+    // knows whether the disk is local and has room. See `journal/design/ssd-tier.md`.
+    #[serde(with = "serde_size")]
+    pub ssd_cache_size: ByteSize,
+    /// Where each compute has the tier's file, `NAME.ssd`. The default is the node's own directory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ssd_cache_directory: Option<PathBuf>,
+    /// Bounds the memory for the records of pages on the SSD. Older ones are spilled to it.
+    #[serde(with = "serde_size")]
+    pub ssd_record_memory: ByteSize,
+    /// Bounds what each compute writes to its SSD in any 24 hours.
+    #[serde(with = "serde_size")]
+    pub ssd_daily_writes: ByteSize,
     /// Whether a miss may be served from an older image and the page's later records.
     pub roll_forward: bool,
     /// Whether a compute's cache is in shared memory, so that it outlives the process.
@@ -93,6 +107,10 @@ impl Default for Settings {
         Self {
             cache_size: ByteSize::mib(256),
             log_memory: ByteSize::mib(256),
+            ssd_cache_size: ByteSize(0),
+            ssd_cache_directory: None,
+            ssd_record_memory: ByteSize::mib(256),
+            ssd_daily_writes: ByteSize::tib(4),
             roll_forward: true,
             warm_restart: true,
             prewarm: true,

@@ -14,6 +14,8 @@ pub(crate) const MAX_NODE_COUNT: u32 = 1000;
 /// Keeps a page's byte offset within an `i64`.
 const MAX_PAGE_COUNT: u64 = 1 << 50;
 const MIN_CACHE_SIZE: ByteSize = ByteSize::kib(64);
+const MIN_SSD_CACHE_SIZE: ByteSize = ByteSize::mib(1);
+const MAX_SSD_CACHE_SIZE: ByteSize = ByteSize::tib(8);
 const MIN_LOG_MEMORY: ByteSize = ByteSize::kib(64);
 /// Keeps every deadline computed from a setting representable.
 const MAX_DURATION: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -125,8 +127,18 @@ fn check_settings(settings: &Settings) -> Check {
     ] {
         require!(size >= minimum, "{name}={size} is below the minimum of {minimum}");
     }
-    if let Some(path) = &settings.unix_socket_directory {
-        require!(path.is_absolute(), "unix_socket_directory={path:?} is not an absolute path");
+    let ssd_size = settings.ssd_cache_size;
+    require!(
+        ssd_size.0 == 0 || (MIN_SSD_CACHE_SIZE..=MAX_SSD_CACHE_SIZE).contains(&ssd_size),
+        "ssd_cache_size={ssd_size} is neither 0 nor from {MIN_SSD_CACHE_SIZE} to {MAX_SSD_CACHE_SIZE}"
+    );
+    for (name, directory) in [
+        ("unix_socket_directory", &settings.unix_socket_directory),
+        ("ssd_cache_directory", &settings.ssd_cache_directory),
+    ] {
+        if let Some(path) = directory {
+            require!(path.is_absolute(), "{name}={path:?} is not an absolute path");
+        }
     }
     require!(!settings.max_staleness.is_zero(), "max_staleness=0s would refuse every MIN read");
     for (name, duration) in [

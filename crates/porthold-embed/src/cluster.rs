@@ -168,7 +168,10 @@ impl ClusterHandle {
     pub fn new(cluster: ClusterConfig, credentials: Credentials) -> Self {
         let name = format!("embedded-{}", std::process::id());
         Self {
-            config: ComputeConfig::for_cluster(&cluster, &name),
+            config: ComputeConfig {
+                ssd: ComputeConfig::describe_ssd(&cluster, "embedded", None),
+                ..ComputeConfig::for_cluster(&cluster, &name)
+            },
             timeout: DEFAULT_TIMEOUT,
             current_cluster: watch::Sender::new(cluster.clone()),
             cluster: Arc::new(cluster),

@@ -39,6 +39,8 @@ pub enum CacheEvent<'a> {
     },
     /// The cache was given this [lineage](crate::CacheWriter::set_lineage).
     LineageChanged(&'a Lineage),
+    /// The cache was [cleared](crate::Cache::clear), and so should be whatever could refill it.
+    Cleared,
 }
 
 /// A page as of all the [`CacheEvent::Applied`] events so far: `image`, followed by `later_records`.

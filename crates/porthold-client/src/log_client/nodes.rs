@@ -50,8 +50,8 @@ pub(super) struct Nodes {
     pub dated_id_searches: Rounds<(CommitId, Lsn), Result<Matches>>,
     /// The call that returned the last page set, while it is idle.
     pub page_set_call: Mutex<Option<Call<LogPageSet>>>,
-    /// The position of the newest subscription to every record, while that lasts.
-    pub subscribed_lsn: Mutex<Weak<AtomicU64>>,
+    /// The position of each subscription to every record, while that lasts.
+    pub subscribed_lsns: Mutex<Vec<Weak<AtomicU64>>>,
     pub demand: DemandSender,
     /// What the log nodes are told periodically, once `has_report` is set.
     pub report: Mutex<LogDurableReport>,
@@ -105,7 +105,7 @@ impl Nodes {
             id_searches: Rounds::default(),
             dated_id_searches: Rounds::default(),
             page_set_call: Mutex::default(),
-            subscribed_lsn: Mutex::default(),
+            subscribed_lsns: Mutex::default(),
             report: Mutex::default(),
             has_report: SetOnce::new(),
             counters: Counters::default(),

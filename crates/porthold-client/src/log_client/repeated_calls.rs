@@ -44,8 +44,11 @@ pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
     let mut open_call = None::<Call<LogStatusReply>>;
     loop {
         let round = nodes.statuses.wait_for_round().await;
-        let position = nodes.subscribed_lsn.lock().upgrade();
-        let position = Lsn(position.map_or(0, |lsn| lsn.load(Ordering::Relaxed)));
+        // Reads wait for the subscription that is furthest ahead. The others are catching up.
+        let position = (nodes.subscribed_lsns.lock().iter())
+            .filter_map(|position| Some(Lsn(position.upgrade()?.load(Ordering::Relaxed))))
+            .max()
+            .unwrap_or_default();
         let request = create_request(LogMethod::ReadStatus, position, Lsn(0));
         let query = async {
             let (call, (mut reply, _)) = nodes.call_log(open_call.take(), request).await?;

@@ -32,7 +32,10 @@ const MAX_DELAYED_BATCHES: usize = 256;
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
     let position = Arc::new(AtomicU64::new(start_lsn.0));
-    *nodes.subscribed_lsn.lock() = Arc::downgrade(&position);
+    let mut positions = nodes.subscribed_lsns.lock();
+    positions.retain(|position| position.strong_count() > 0);
+    positions.push(Arc::downgrade(&position));
+    drop(positions);
     stream_intervals(nodes, None, start_lsn).map(move |packet| {
         let (start_lsn, (LogInterval { after_lsn, through_lsn, .. }, bytes)) = packet?;
         if through_lsn - after_lsn != count_skipped_lsns(&bytes) + bytes.len() as u64 {

@@ -99,7 +99,8 @@ impl Sizing<'_> {
                 let has_ids = node.role == Role::Primary || node.candidate;
                 let id_bytes = if has_ids { COMMIT_ID_BYTES } else { 0.0 };
                 let configured_bytes = (settings.cache_size.0 + settings.log_memory.0) as f64;
-                Some(configured_bytes + COMPUTE_OVERHEAD_BYTES + id_bytes)
+                let ssd_bytes = get_gauge("ssd_max_memory_bytes");
+                Some(configured_bytes + COMPUTE_OVERHEAD_BYTES + id_bytes + ssd_bytes)
             }
             (Role::Log, Resource::Memory) => Some(
                 LOG_MEMORY_OVERHEAD_BYTES

@@ -142,6 +142,10 @@ pub struct Cache {
     pub fetches_per_query: f64,
     /// The pages that replicas asked each other for, whatever the outcome.
     pub peer_reads_per_query: f64,
+    /// The pages that replicas read from their SSD tiers.
+    pub ssd_reads_per_query: f64,
+    /// What all replicas wrote to their SSD tiers.
+    pub ssd_written_bytes_per_second: f64,
     /// The share of the replicas' fetches that were also sent to a second page node.
     pub hedged_share: f64,
     pub max_rss_bytes: u64,

@@ -82,6 +82,11 @@ impl Report {
                 ),
                 fetches_per_query: get_query_mean("cache_fetches_total"),
                 peer_reads_per_query: get_query_mean("peer_reads_total"),
+                ssd_reads_per_query: get_query_mean("ssd_reads_total"),
+                ssd_written_bytes_per_second: compute_ratio(
+                    get_cache_counter("ssd_written_bytes_total"),
+                    measured_s,
+                ),
                 hedged_share: compute_ratio(
                     get_cache_counter("page_client_hedges_total"),
                     get_cache_counter("page_client_requests_total"),

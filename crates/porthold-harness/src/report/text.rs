@@ -140,6 +140,14 @@ impl Report {
             );
         }
         write_row(formatter, "fetches", text)?;
+        if cache.ssd_reads_per_query > 0.0 || cache.ssd_written_bytes_per_second > 0.0 {
+            let text = format!(
+                "{:.3} reads a query; {:.1} MB/s written",
+                cache.ssd_reads_per_query,
+                cache.ssd_written_bytes_per_second / 1e6
+            );
+            write_row(formatter, "SSD", text)?;
+        }
         if cache.peer_reads_per_query > 0.0 {
             let mut text = format!("{:.3} a query", cache.peer_reads_per_query);
             if let Some(FetchDelay { p1_ms, p50_ms, p99_ms }) = self.peer_delay {

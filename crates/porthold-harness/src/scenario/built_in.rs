@@ -1,6 +1,6 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 18] = [
+pub const SCENARIOS: [(&str, &str); 20] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-stored", include_str!("../../scenarios/payments-stored.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
@@ -9,6 +9,7 @@ pub const SCENARIOS: [(&str, &str); 18] = [
     ("soak", include_str!("../../scenarios/soak.toml")),
     ("four-replicas", include_str!("../../scenarios/four-replicas.toml")),
     ("fleet-cache", include_str!("../../scenarios/fleet-cache.toml")),
+    ("ssd-tier", include_str!("../../scenarios/ssd-tier.toml")),
     ("mass-restart", include_str!("../../scenarios/mass-restart.toml")),
     ("warm-restart", include_str!("../../scenarios/warm-restart.toml")),
     ("prewarm", include_str!("../../scenarios/prewarm.toml")),
@@ -18,6 +19,7 @@ pub const SCENARIOS: [(&str, &str); 18] = [
     ("chaos-affinity", include_str!("../../scenarios/chaos-affinity.toml")),
     ("chaos-shared-memory", include_str!("../../scenarios/chaos-shared-memory.toml")),
     ("chaos-peers", include_str!("../../scenarios/chaos-peers.toml")),
+    ("chaos-ssd", include_str!("../../scenarios/chaos-ssd.toml")),
     ("chaos-relays", include_str!("../../scenarios/chaos-relays.toml")),
 ];
 

@@ -56,6 +56,13 @@ pub struct ClusterSection {
     pub cache_size: Option<ByteSize>,
     #[serde(deserialize_with = "serde_size::deserialize")]
     pub log_memory: Option<ByteSize>,
+    #[serde(deserialize_with = "serde_size::deserialize")]
+    pub ssd_cache_size: Option<ByteSize>,
+    pub ssd_cache_directory: Option<PathBuf>,
+    #[serde(deserialize_with = "serde_size::deserialize")]
+    pub ssd_record_memory: Option<ByteSize>,
+    #[serde(deserialize_with = "serde_size::deserialize")]
+    pub ssd_daily_writes: Option<ByteSize>,
     /// Bounds each page node's memory, with the kernel's page cache of its files. 0 is no limit.
     #[serde(deserialize_with = "serde_size::deserialize")]
     pub page_node_memory: Option<ByteSize>,
@@ -386,6 +393,10 @@ impl Scenario {
                 cache_size: section.cache_size.unwrap_or(settings.cache_size),
                 log_memory: section.log_memory.unwrap_or(settings.log_memory),
                 roll_forward: section.roll_forward.unwrap_or(settings.roll_forward),
+                ssd_cache_size: section.ssd_cache_size.unwrap_or(settings.ssd_cache_size),
+                ssd_cache_directory: section.ssd_cache_directory.clone(),
+                ssd_record_memory: section.ssd_record_memory.unwrap_or(settings.ssd_record_memory),
+                ssd_daily_writes: section.ssd_daily_writes.unwrap_or(settings.ssd_daily_writes),
                 last_written: section.last_written.unwrap_or(settings.last_written),
                 log_page_reads: section.log_page_reads.unwrap_or(settings.log_page_reads),
                 warm_restart: section.warm_restart.unwrap_or(settings.warm_restart),

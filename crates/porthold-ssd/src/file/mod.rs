@@ -1,0 +1,158 @@
+//! The tier's file. It is read and written with direct I/O, so that it takes none of the kernel's page cache.
+
+mod aio;
+mod buffer;
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, fstatvfs, statx};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use self::aio::{AioContext, FileRead};
+use self::buffer::allocate_aligned;
+use crate::disk::Disk;
+use crate::layout::BLOCK_BYTES;
+
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The free space that the file leaves to other programs, or its own size if that is less.
+const MIN_FREE_BYTES: u64 = 1 << 30;
+
+pub(crate) struct DirectFile {
+    writer: Arc<FileWriter>,
+    /// Bounded by the tier's own limits on reads.
+    reads: mpsc::UnboundedSender<FileRead>,
+    read_alignment: usize,
+}
+
+struct FileWriter {
+    file: Arc<File>,
+    file_bytes: u64,
+    is_allocated: Mutex<bool>,
+}
+
+impl DirectFile {
+    /// Opens and locks the file at `path`, which grows to `file_bytes` at its first write.
+    pub async fn wait_until_open(path: &Path, file_bytes: u64) -> Arc<dyn Disk> {
+        let mut has_failed = false;
+        loop {
+            match Self::open(path, file_bytes) {
+                Ok(file) => return Arc::new(file),
+                Err(error) if !has_failed => {
+                    let path = path.display();
+                    tracing::warn!(%error, %path, "the SSD tier is off until its file can be opened");
+                }
+                Err(_) => {}
+            }
+            has_failed = true;
+            sleep(OPEN_RETRY_DELAY).await;
+        }
+    }
+
+    fn open(path: &Path, file_bytes: u64) -> io::Result<Self> {
+        if let Some(directory) = path.parent() {
+            fs::create_dir_all(directory)?;
+        }
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        let file = Arc::new(options.custom_flags(libc::O_DIRECT | libc::O_NOFOLLOW).open(path)?);
+        file.try_lock()?;
+        if file.metadata()?.len() > file_bytes {
+            file.set_len(file_bytes)?;
+        }
+        // It is 0 if the kernel or the file system does not report it.
+        let status = statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)?;
+        let read_alignment = match status.stx_dio_offset_align.max(status.stx_dio_mem_align) {
+            0 => BLOCK_BYTES,
+            alignment => alignment as usize,
+        };
+        let (reads, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(AioContext::new(file.clone())?.serve_reads(receiver));
+        let writer = Arc::new(FileWriter { file, file_bytes, is_allocated: Mutex::new(false) });
+        Ok(Self { writer, reads, read_alignment })
+    }
+
+    fn run_blocking(
+        &self,
+        call: impl FnOnce(&FileWriter) -> io::Result<()> + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let writer = self.writer.clone();
+        spawn_blocking(move || call(&writer)).map(|result| result?).boxed()
+    }
+}
+
+impl FileWriter {
+    /// Reserves the whole file. A write into a hole would lock out the reads, and could fill the disk.
+    fn allocate_file(&self) -> io::Result<()> {
+        let mut is_allocated = self.is_allocated.lock();
+        if *is_allocated {
+            return Ok(());
+        }
+        let missing_bytes = self.file_bytes.saturating_sub(self.file.metadata()?.blocks() * 512);
+        let status = fstatvfs(&self.file)?;
+        let free_bytes = status.f_bavail * status.f_frsize;
+        let required_bytes = missing_bytes + MIN_FREE_BYTES.min(missing_bytes);
+        if free_bytes < required_bytes {
+            return Err(io::Error::new(
+                io::ErrorKind::StorageFull,
+                format!(
+                    "the file system has free_bytes={free_bytes}, and the tier needs {required_bytes}"
+                ),
+            ));
+        }
+        if let Err(error) = fallocate(&self.file, FallocateFlags::empty(), 0, self.file_bytes) {
+            // It keeps what it allocated before it failed.
+            self.file.set_len(0)?;
+            return Err(error.into());
+        }
+        *is_allocated = true;
+        Ok(())
+    }
+
+    fn write_parts(&self, offset: u64, parts: &[Bytes]) -> io::Result<()> {
+        self.allocate_file()?;
+        let length = parts.iter().map(Bytes::len).sum::<usize>().next_multiple_of(BLOCK_BYTES);
+        let mut buffer = allocate_aligned(length, BLOCK_BYTES);
+        for part in parts {
+            buffer.extend_from_slice(part);
+        }
+        buffer.resize(length, 0);
+        self.file.write_all_at(&buffer, offset)
+    }
+}
+
+impl Disk for DirectFile {
+    fn read_bytes(&self, offset: u64, length: usize) -> BoxFuture<'static, io::Result<Bytes>> {
+        let skipped_bytes = (offset % self.read_alignment as u64) as usize;
+        let aligned_length = (skipped_bytes + length).next_multiple_of(self.read_alignment);
+        let mut buffer = allocate_aligned(aligned_length, self.read_alignment);
+        buffer.resize(aligned_length, 0);
+        let (reply, receiver) = oneshot::channel();
+        // After a failure, `receiver` fails too.
+        _ = self.reads.send(FileRead { offset: offset - skipped_bytes as u64, buffer, reply });
+        Box::pin(async move {
+            let mut buffer = receiver.await.map_err(io::Error::other)??;
+            buffer.advance(skipped_bytes);
+            buffer.truncate(length);
+            Ok(buffer.freeze())
+        })
+    }
+
+    fn write_bytes(&self, offset: u64, parts: Vec<Bytes>) -> BoxFuture<'static, io::Result<()>> {
+        self.run_blocking(move |writer| writer.write_parts(offset, &parts))
+    }
+
+    fn sync_writes(&self) -> BoxFuture<'static, io::Result<()>> {
+        self.run_blocking(|writer| writer.file.sync_data())
+    }
+}

@@ -1,0 +1,42 @@
+//! Gives the store the cache's events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::Context;
+use super::catch_up::catch_up;
+use crate::inbox::Step;
+
+/// The pause between two batches. The cache's log tail supplies the records that the store lacks meanwhile.
+const BATCH_INTERVAL: Duration = Duration::from_millis(4);
+
+pub(super) async fn follow_cache(context: Arc<Context>) {
+    let shared = &*context.shared;
+    loop {
+        let store_position = context.lock_store().get_position();
+        match shared.update_inbox(|inbox| inbox.take_step(store_position)) {
+            Step::Wait => {
+                context.report_change();
+                shared.has_events.notified().await;
+            }
+            Step::Clear => context.lock_store().clear(),
+            Step::CatchUp { position, lineage } => catch_up(&context, position, &lineage).await,
+            Step::Advance { candidates, changes, position } => {
+                {
+                    let mut store = context.lock_store();
+                    store.budget.refill_tokens(Instant::now());
+                    store.advance_position(
+                        candidates,
+                        &Vec::from_iter(changes.list_changes()),
+                        position,
+                    );
+                }
+                drop(changes);
+                context.report_change();
+                sleep(BATCH_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Which pages are written, and how much.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use porthold_core::Priority;
+
+use crate::fixture::{Machine, wait_until_idle};
+
+/// Returns pages that the cache does not take for a scan.
+fn scatter_pages(indexes: Range<u64>) -> impl Iterator<Item = u64> {
+    indexes.map(|index| index * 1000)
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_its_working_set_through_a_report_of_five_times_its_size() {
+    let machine = Machine::new(16 << 20);
+    let process = machine.start_idle_process().await;
+    process.count_fetches(scatter_pages(0..1000)).await;
+    let capacity = process.get_metric("ssd_capacity_pages");
+
+    process.count_fetches(scatter_pages(10_000..10_000 + 5 * capacity)).await;
+
+    let fetch_count = process.count_fetches(scatter_pages(0..1000)).await;
+    assert!(fetch_count <= 128, "fetch_count={fetch_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaces_its_working_set_with_one_that_is_read_repeatedly() {
+    let machine = Machine::new(16 << 20);
+    let process = machine.start_idle_process().await;
+    process.count_fetches(scatter_pages(0..2000)).await;
+
+    for _ in 0..12 {
+        process.count_fetches(scatter_pages(10_000..10_500)).await;
+    }
+
+    let fetch_count = process.count_fetches(scatter_pages(10_000..10_500)).await;
+    assert!(fetch_count <= 10, "fetch_count={fetch_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn gives_prefetches_only_half_of_its_space_and_commits_none() {
+    let machine = Machine::new(16 << 20);
+    let process = machine.start_idle_process().await;
+    let lsn = machine.log.end_lsn();
+
+    process.count_fetches_with(0..100, lsn, Priority::Commit).await;
+    wait_until_idle().await;
+    assert_eq!(process.get_metric("ssd_pages"), 0);
+    process.count_fetches_with(0..3000, lsn, Priority::Prefetch).await;
+    wait_until_idle().await;
+    assert_eq!(process.get_metric("ssd_pages"), process.get_metric("ssd_capacity_pages") / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stays_within_its_daily_budget_across_restarts() {
+    const DAILY_BYTES: u64 = 32 << 20;
+    let mut machine = Machine::new(64 << 20);
+    machine.config.daily_write_bytes = DAILY_BYTES;
+    let mut written_bytes = 0;
+
+    for hour in 0..24 {
+        let mut process = machine.start_idle_process().await;
+        tokio::time::advance(Duration::from_secs(3580)).await;
+        process.count_fetches(hour * 500..(hour + 1) * 500).await;
+        machine.change_pages(hour * 500..hour * 500 + 100);
+        process.replay_log();
+        wait_until_idle().await;
+        written_bytes += process.get_metric("ssd_written_bytes_total");
+    }
+
+    assert!(
+        (DAILY_BYTES / 2..=DAILY_BYTES).contains(&written_bytes),
+        "written_bytes={written_bytes}"
+    );
+}

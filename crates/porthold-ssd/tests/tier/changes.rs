@@ -1,0 +1,111 @@
+//! Pages that change while they are on the SSD.
+
+use porthold_core::{PAGE_SIZE, Priority};
+
+use crate::fixture::{Machine, wait_until_idle};
+
+#[tokio::test(start_paused = true)]
+async fn serves_each_version_of_changed_pages_with_no_fetch_and_no_page_write() {
+    let machine = Machine::new(16 << 20);
+    let mut process = machine.start_warm_process(0..500).await;
+    let written_bytes = process.get_metric("ssd_written_bytes_total");
+
+    let lsns = [(); 4].map(|()| machine.change_pages(0..500));
+    process.replay_log();
+    wait_until_idle().await;
+
+    assert_eq!(process.get_metric("ssd_reads_total"), 0);
+    let journal_bytes = process.get_metric("ssd_written_bytes_total") - written_bytes;
+    assert!(journal_bytes < 4 * 500 * 150, "journal_bytes={journal_bytes}");
+    for lsn in lsns {
+        assert_eq!(process.count_fetches_with(0..500, lsn, Priority::Demand).await, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn spills_the_records_that_exceed_their_memory() {
+    let mut machine = Machine::new(64 << 20);
+    machine.config.record_memory_bytes = 64 << 10;
+    let mut process = machine.start_warm_process(0..1000).await;
+
+    for page in (0..10_000).step_by(50) {
+        machine.change_pages(page % 1000..page % 1000 + 50);
+        process.replay_log();
+        wait_until_idle().await;
+        assert!(process.get_metric("ssd_record_memory_bytes") <= 64 << 10);
+    }
+
+    assert_eq!(process.count_fetches(0..1000).await, 0);
+    assert!(process.get_metric("ssd_spilled_reads_total") > 900);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drops_only_the_page_that_changes_all_the_time() {
+    let machine = Machine::new(16 << 20);
+    let mut process = machine.start_warm_process(0..100).await;
+
+    machine.change_pages([7; 200].into_iter().chain(0..100));
+    process.replay_log();
+    wait_until_idle().await;
+
+    assert_eq!(process.get_metric("ssd_overflowed_pages_total"), 1);
+    assert_eq!(process.count_fetches(0..100).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewrites_a_page_that_is_read_with_many_records() {
+    let machine = Machine::new(16 << 20);
+    let mut process = machine.start_warm_process(0..1).await;
+
+    for _ in 0..10 {
+        machine.change_pages([0; 20]);
+        process.replay_log();
+        wait_until_idle().await;
+        assert_eq!(process.count_fetches([0]).await, 0);
+        wait_until_idle().await;
+    }
+
+    assert_eq!(process.get_metric("ssd_rewritten_pages_total"), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drops_discarded_and_overwritten_pages() {
+    let machine = Machine::new(16 << 20);
+    let mut process = machine.start_warm_process(0..100).await;
+
+    machine.log.commit_discard(10, 5);
+    machine.log.commit_discard(90, 1 << 40);
+    machine.log.commit_writes(&[(0, 0, &[1; PAGE_SIZE])]);
+    process.replay_log();
+    wait_until_idle().await;
+
+    assert_eq!(process.get_metric("ssd_pages"), 84);
+    assert_eq!(process.count_fetches(0..100).await, 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_from_the_log_the_changes_that_overflowed_its_queue() {
+    let mut machine = Machine::new(16 << 20);
+    machine.config.max_queued_bytes = 1000;
+    let mut process = machine.start_warm_process(0..100).await;
+
+    machine.change_pages(0..100);
+    process.replay_log();
+    wait_until_idle().await;
+
+    assert!(process.get_metric("ssd_replayed_bytes_total") > 0);
+    assert_eq!(process.count_fetches(0..100).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn clearing_the_cache_wipes_the_tier_and_its_file() {
+    let machine = Machine::new(16 << 20);
+    let process = machine.start_warm_process(0..100).await;
+
+    process.writer.cache().clear();
+
+    assert_eq!(process.count_fetches(0..10).await, 10);
+    wait_until_idle().await;
+    drop(process);
+    assert_eq!(machine.start_idle_process().await.count_fetches(0..100).await, 90);
+}
