@@ -4,9 +4,9 @@
 set -eu
 case "${1:-}" in
   fleet-dashboards | fleet-read-after-commit) ;;
-  dependent-misses | read-after-commit | commit-bursts | wide-commits | scattered-steps | scattered-reports) ;;
+  dependent-misses | read-after-commit | commit-bursts | wide-commits | scattered-steps | scattered-reports | ssd-steps) ;;
   *)
-    echo "usage: $0 fleet-dashboards|fleet-read-after-commit|dependent-misses|read-after-commit|commit-bursts|wide-commits|scattered-steps|scattered-reports [SEED [SKEW]]" >&2
+    echo "usage: $0 fleet-dashboards|fleet-read-after-commit|dependent-misses|read-after-commit|commit-bursts|wide-commits|scattered-steps|scattered-reports|ssd-steps [SEED [SKEW]]" >&2
     exit 2
     ;;
 esac
@@ -67,13 +67,13 @@ BEGIN {
       if (rate == 5000) print_payment(session, draw_popular_page())
       else print_row(session, "primary", "commit", (first_page + draw_rank(1000)) " " (first_page + 1000 + draw_rank(1000)))
       if (rand() < 2000 / rate) print_row(200000 + session, "replica-0", "query", draw_rank(10000) ";" draw_popular_page())
-    } else if (name == "scattered-steps") {
-      rate = 46000
-      if (rand() < 30 / 46) print_payment(session, draw_drifting_page())
+    } else if (name == "scattered-steps" || name == "ssd-steps") {
+      rate = name == "ssd-steps" ? 34000 : 46000
+      if (rand() < 30000 / rate) print_payment(session, draw_drifting_page())
       else {
         pages = draw_drifting_page()
         for (count = 4 + draw_uniform(8); count > 0; count--) pages = pages ";" draw_drifting_page()
-        print_row(session, "replica-" draw_uniform(8), "query", pages)
+        print_row(session, "replica-" (name == "ssd-steps" ? 0 : draw_uniform(8)), "query", pages)
       }
     } else if (name == "scattered-reports") {
       rate = 48000
