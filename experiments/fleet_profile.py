@@ -61,6 +61,8 @@ def describe_report(report: dict) -> str:
         f" cpu={report['cpu']['replica_us_per_query']:.0f}/{report['cpu']['client_us_per_query']:.0f}"
         f" late={report['generator']['lateness']['p99_ms']:.1f} steal={report['machine']['steal_cores']:.1f}"
     )
+    if delay := report["peer_delay"]:
+        text += f" delay={delay['p1_ms']:.2f},{delay['p50_ms']:.2f},{delay['p99_ms']:.1f}"
     if refill := report["refill"]:
         text += f" refill={refill['fetches_per_page']:.2f} ok_from={refill['no_failures_from_s']}"
     if len(report["intervals"]) > 1:

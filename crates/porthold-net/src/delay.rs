@@ -19,6 +19,8 @@ use crate::timer::Timer;
 const TICK_NANOS: u64 = 400_000;
 /// From a timer's expiry to its task. On two kinds of virtual machine the median was 30 to 70 us, and p1 5 to 25.
 const WAKEUP_LATENCY: Duration = Duration::from_micros(25);
+/// The clocks of two machines drift apart by at most the elapsed time divided by this.
+const MAX_DRIFT_DIVISOR: u64 = 10_000;
 
 /// A source of delays drawn uniformly from a range. Clones share their statistics.
 #[derive(Clone, Debug)]
@@ -67,7 +69,7 @@ impl Delay {
 
     /// Creates an empty queue.
     pub fn create_queue<T>(&self) -> DelayQueue<T> {
-        DelayQueue { delay: self.clone(), items: BTreeMap::new(), push_count: 0 }
+        DelayQueue { delay: self.clone(), items: BTreeMap::new(), push_count: 0, min_transit: None }
     }
 
     /// Delays each item of `input` from its arrival, keeping their order. At most `max_items` are
@@ -135,17 +137,42 @@ pub struct DelayQueue<T> {
     /// Maps the due time and a sequence number to the arrival time and the item.
     items: BTreeMap<(u64, u64), (u64, T)>,
     push_count: u64,
+    /// The lowest difference between this clock and the sender's at an arrival, and when it was last updated.
+    min_transit: Option<(i128, u64)>,
 }
 
 impl<T> DelayQueue<T> {
     /// Adds an item that may overtake earlier ones.
     pub fn push(&mut self, item: T) {
-        self.insert(item, 0);
+        self.insert(item, self.delay.read_clock_nanos(), 0);
     }
 
     /// Adds an item that is released after every item now in the queue.
     pub fn push_in_order(&mut self, item: T) {
-        self.insert(item, self.items.last_key_value().map_or(0, |((due_nanos, _), _)| *due_nanos));
+        self.insert(item, self.delay.read_clock_nanos(), self.get_last_due_nanos());
+    }
+
+    /// As [`Self::push_in_order`], for an item that was sent when its sender's monotonic clock showed
+    /// `sender_clock`. The time for which it has waited unread counts as part of its delay: behind a slower
+    /// network, it would wait for a busy receiver once and not twice.
+    pub fn push_with_sender_clock(&mut self, item: T, sender_clock: Duration) {
+        let now_nanos = self.delay.read_clock_nanos();
+        let arrival_nanos = self.estimate_arrival_nanos(now_nanos, sender_clock);
+        self.insert(item, arrival_nanos, self.get_last_due_nanos());
+    }
+
+    /// Takes the fastest item so far to have been read as it arrived.
+    fn estimate_arrival_nanos(&mut self, now_nanos: u64, sender_clock: Duration) -> u64 {
+        let transit_nanos = i128::from(now_nanos) - sender_clock.as_nanos().cast_signed();
+        let (min_nanos, updated_nanos) = self.min_transit.unwrap_or((transit_nanos, now_nanos));
+        let drift_nanos = i128::from((now_nanos - updated_nanos) / MAX_DRIFT_DIVISOR);
+        let min_nanos = transit_nanos.min(min_nanos + drift_nanos);
+        self.min_transit = Some((min_nanos, now_nanos));
+        u64::try_from(i128::from(now_nanos) - (transit_nanos - min_nanos)).unwrap_or(0)
+    }
+
+    fn get_last_due_nanos(&self) -> u64 {
+        self.items.last_key_value().map_or(0, |((due_nanos, _), _)| *due_nanos)
     }
 
     /// Returns the number of items held.
@@ -175,11 +202,10 @@ impl<T> DelayQueue<T> {
         Some(item)
     }
 
-    fn insert(&mut self, item: T, min_due_nanos: u64) {
-        let now_nanos = self.delay.read_clock_nanos();
-        let due_nanos = self.delay.draw_due_nanos(now_nanos).max(min_due_nanos);
+    fn insert(&mut self, item: T, arrival_nanos: u64, min_due_nanos: u64) {
+        let due_nanos = self.delay.draw_due_nanos(arrival_nanos).max(min_due_nanos);
         self.push_count += 1;
-        self.items.insert((due_nanos, self.push_count), (now_nanos, item));
+        self.items.insert((due_nanos, self.push_count), (arrival_nanos, item));
     }
 }
 
@@ -198,6 +224,20 @@ mod tests {
             index
         });
         assert_eq!(indexes.collect::<Vec<_>>().await, Vec::from_iter(0..200));
+    }
+
+    #[test]
+    fn an_arrival_is_backdated_by_its_wait_beyond_that_of_the_fastest_item() {
+        let mut queue = Delay::new(RANGE).create_queue::<()>();
+        let mut estimate_micros = |now_micros: u64, sender_micros| {
+            queue.estimate_arrival_nanos(now_micros * 1000, Duration::from_micros(sender_micros))
+                / 1000
+        };
+        assert_eq!(estimate_micros(1080, 51_000), 1080);
+        assert_eq!(estimate_micros(2020, 52_000), 2020);
+        assert_eq!(estimate_micros(3220, 53_000), 3020);
+        // The sender's clock has lost 500 us in 10 s.
+        assert_eq!(estimate_micros(10_003_520, 10_053_000), 10_003_520);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use bytes::BytesMut;
 use porthold_cache::PageCopy;
 use porthold_core::{PageRequest, Priority, Sink};
 use porthold_protocol::frame::{begin_frame, end_frame};
-use porthold_protocol::peer_reads::{MAX_FRAME_MESSAGES, PeerRequest};
+use porthold_protocol::peer_reads::{MAX_FRAME_MESSAGES, PeerRequest, PeerRequestHeader};
 use tokio::time::Instant;
 
 /// A peer that has acknowledged a read gets this many hedge delays to fetch the page: one for the fetch, and
@@ -82,6 +82,7 @@ pub(crate) struct ReadQueue {
     first_unacknowledged_id: u64,
     frames: VecDeque<SentFrame>,
     acknowledged_at: Option<Instant>,
+    first_sent_at: Option<Instant>,
 }
 
 impl ReadQueue {
@@ -113,6 +114,8 @@ impl ReadQueue {
     /// Appends a frame of the next unsent reads to `output`. With none, the frame is a probe.
     pub fn encode_frame(&mut self, now: Instant, output: &mut BytesMut) {
         let offset = begin_frame(output);
+        let clock = now - *self.first_sent_at.get_or_insert(now);
+        PeerRequestHeader { clock_micros: clock.as_micros() as u64 }.encode(output);
         let start_id = self.first_unsent_id.max(self.first_id);
         let end_id = self.get_end_id().min(start_id + MAX_FRAME_MESSAGES as u64);
         for id in start_id..end_id {

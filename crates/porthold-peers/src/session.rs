@@ -13,6 +13,7 @@ use porthold_core::{Error, Lineage, Lsn, PageImage, Priority, Result};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::peer_reads::{
     ImageFields, MAX_FRAME_MESSAGES, PeerOutcome, PeerReply, PeerReplyHeader, PeerRequest,
+    PeerRequestHeader,
 };
 use smallvec::SmallVec;
 use tokio::sync::OwnedSemaphorePermit;
@@ -133,6 +134,7 @@ impl<'a> Session<'a> {
     }
 
     async fn serve_frame(&mut self, mut frame: Bytes) -> Result<()> {
+        PeerRequestHeader::decode(&mut frame)?;
         let mut requests = SmallVec::<[_; 8]>::new();
         while !frame.is_empty() {
             if requests.len() == MAX_FRAME_MESSAGES {

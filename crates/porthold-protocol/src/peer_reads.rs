@@ -6,6 +6,7 @@
 //!
 //! | Part | Encoding |
 //! |---|---|
+//! | Request header | `u64` `clock_micros` |
 //! | Request | `u64` id, page, `min_lsn` and `max_lsn`; `u32` timeout in microseconds; `u8` priority; `u8` `may_fetch` |
 //! | Reply header | `u8` `is_acknowledgement`; `u8` `rarely_hits` |
 //! | Reply | `u64` id; `u8` 0 for an image, 1 if the page is absent, or 2 for a refusal |
@@ -24,6 +25,14 @@ pub const MAX_FRAME_BYTES: usize = MAX_FRAME_MESSAGES * (PAGE_SIZE + 64);
 const IMAGE_KIND: u8 = 0;
 const ABSENT_KIND: u8 = 1;
 const REFUSED_KIND: u8 = 2;
+
+/// The start of a frame of requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerRequestHeader {
+    /// When the frame was sent, on a monotonic clock of the connection's client. It shows the server for how
+    /// long the frame has waited unread.
+    pub clock_micros: u64,
+}
 
 /// A read of one whole page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +98,18 @@ fn take_array<const LENGTH: usize>(input: &mut Bytes) -> Result<[u8; LENGTH]> {
     let mut array = [0; LENGTH];
     input.try_copy_to_slice(&mut array).map_err(describe_truncated)?;
     Ok(array)
+}
+
+impl PeerRequestHeader {
+    /// Appends the header to `output`.
+    pub fn encode(self, output: &mut BytesMut) {
+        output.put_u64_le(self.clock_micros);
+    }
+
+    /// Removes a header from the start of `input`.
+    pub fn decode(input: &mut impl Buf) -> Result<Self> {
+        Ok(Self { clock_micros: input.try_get_u64_le().map_err(describe_truncated)? })
+    }
 }
 
 impl PeerRequest {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use futures::future::BoxFuture;
@@ -14,7 +14,7 @@ use porthold_net::{
     describe_connection_error,
 };
 use porthold_peers::{PeerConnection, PeerNetwork};
-use porthold_protocol::peer_reads::MAX_FRAME_BYTES;
+use porthold_protocol::peer_reads::{MAX_FRAME_BYTES, PeerRequestHeader};
 use porthold_server::NodeContext;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -102,7 +102,7 @@ impl FramedPeer {
         Self { frames, delayed_frames: None, _permit: permit }
     }
 
-    /// Holds each received frame for `delay`.
+    /// Holds each received frame of requests for `delay`.
     pub(super) fn with_delay(mut self, delay: &Delay) -> Self {
         if !delay.is_zero() {
             self.delayed_frames = Some((delay.create_queue(), LazyTimer::default()));
@@ -125,7 +125,8 @@ impl PeerConnection for FramedPeer {
         while queue.len() < MAX_DELAYED_FRAMES
             && let Poll::Ready(frame) = receive_frame(&mut self.frames, context)?
         {
-            queue.push_in_order(frame);
+            let header = PeerRequestHeader::decode(&mut &frame[..])?;
+            queue.push_with_sender_clock(frame, Duration::from_micros(header.clock_micros));
         }
         let Some(due_at) = queue.get_next_due() else { return Poll::Pending };
         ready!(timer.poll_until(context, due_at))?;
