@@ -124,6 +124,8 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 ## SQLite
 
 - [sqlite-vfs](design/sqlite-vfs.md): The VFS.
+- [sqlite-node-backend](design/sqlite-node-backend.md): Reading a compute node's cache, across restarts and `fork`, and the spelling of URI parameters.
+- [snapshot-holds](design/snapshot-holds.md): A long read keeps its snapshot through the log's status calls.
 - [btree-prefetch](design/btree-prefetch.md): Predicting a cold query's next pages from its B-trees.
 - [sqlite-writer-queue](design/sqlite-writer-queue.md): A queue gives SQL transactions group commit.
 - [sqlite-script-isolation](design/sqlite-script-isolation.md): What a `porthold_execute` script means.

@@ -7,7 +7,7 @@
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use porthold_core::{LogPosition, Lsn, PageId};
@@ -43,6 +43,11 @@ impl Cache {
         let remaining_ns = u64::try_from(get_remaining_time().as_nanos()).unwrap_or(u64::MAX);
         let control = &self.0.context.frames.control;
         control.fresh_until_ns.store(now_ns.saturating_add(remaining_ns), Release);
+    }
+
+    /// Tells attached readers whether the owner publishes each commit before it is acknowledged.
+    pub fn publish_role(&self, is_primary: bool) {
+        self.0.context.frames.control.is_primary.store(is_primary.into(), Release);
     }
 
     /// Tells attached readers that no LSN will be recent again. Once the cache has
@@ -121,6 +126,12 @@ impl AttachedCache {
         control.is_stopped.get() == 0
             && !self.has_owner_exited()
             && read_boot_clock() < fresh_until_ns
+    }
+
+    /// Returns the last value of [`Cache::publish_role`].
+    #[inline]
+    pub fn is_primary(&self) -> bool {
+        self.table.control.is_primary.load(Acquire) != 0 && !self.has_owner_exited()
     }
 
     /// Returns whether no restore up to the last position that was read has dropped `token`.

@@ -16,6 +16,7 @@ pub(crate) enum ControlCommand {
     Pin { lsn: Lsn, ttl: Duration },
     Renew { pin: u64, ttl: Duration },
     Unpin { pin: u64 },
+    Hold { lsn: Lsn },
     ListPins,
     ClearCache,
     ResizeCache { size: ByteSize },
@@ -35,6 +36,7 @@ impl ControlCommand {
                 Self::Renew { pin: arguments.take_u64("pin")?, ttl: take_ttl(&mut arguments)? }
             }
             b"SNAPSHOT.UNPIN" => Self::Unpin { pin: arguments.take_u64("pin")? },
+            b"SNAPSHOT.HOLD" => Self::Hold { lsn: arguments.take_lsn()? },
             b"SNAPSHOT.LIST" => Self::ListPins,
             b"CACHE.CLEAR" => Self::ClearCache,
             b"CACHE.RESIZE" => {
@@ -61,7 +63,7 @@ impl ControlCommand {
     }
 
     pub(crate) fn needs_write_access(self) -> bool {
-        !matches!(self, Self::ListPins | Self::WaitForEpoch { .. })
+        !matches!(self, Self::Hold { .. } | Self::ListPins | Self::WaitForEpoch { .. })
     }
 
     /// Returns the encoded reply. A cancelled command may still take effect.
@@ -72,6 +74,7 @@ impl ControlCommand {
             Self::Pin { lsn, ttl } => reply.put_integer(compute.pin(lsn, ttl, deadline).await?),
             Self::Renew { pin, ttl } => compute.renew_pin(pin, ttl, deadline).await?,
             Self::Unpin { pin } => compute.unpin(pin, deadline).await?,
+            Self::Hold { lsn } => compute.hold_snapshot(lsn)?,
             Self::ListPins => {
                 let pins = compute.list_pins(deadline).await?;
                 reply.put_array_header(pins.len());

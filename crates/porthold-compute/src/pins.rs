@@ -23,6 +23,23 @@ const UNTIMED_PIN_MS: u64 = 24 * 3600 * 1000;
 const MAX_ID_SKEW_MS: u64 = 10_000;
 
 impl Compute {
+    /// Keeps `lsn` readable on every compute for another `retention`, until it has been superseded for
+    /// the cluster's `max_snapshot_age`. It works on a replica and with the read-only token. It never
+    /// blocks and its request can be lost, so repeat it a few times a second while the read lasts.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::TooOld`] below the horizon or inside a restore's gap.
+    pub fn hold_snapshot(&self, lsn: Lsn) -> Result<()> {
+        self.shared.check_ready()?;
+        // A restarted replica may not have replayed `lsn` yet.
+        if lsn <= self.shared.cache.visible_lsn() {
+            self.shared.cache.snapshot_at(lsn)?;
+        }
+        self.shared.log.hold_snapshot(lsn);
+        Ok(())
+    }
+
     /// Keeps `lsn` readable on every compute for at least `ttl`, and returns the pin's id.
     ///
     /// # Errors

@@ -64,11 +64,12 @@ impl Replayer {
         self.commit_lsn = commit_lsn;
     }
 
-    /// Returns the highest horizon that the retention period allows.
+    /// Returns the highest horizon that the retention period and the holds of long reads allow.
     pub fn advance_retention_clock(&mut self) -> Lsn {
         // The log's samples reach back before this compute's start.
         let log_expired_lsn = self.shared.log.find_expired_lsn(self.shared.config.retention);
-        self.clock.advance(self.commit_lsn).max(log_expired_lsn.min(self.commit_lsn))
+        let lsn = self.clock.advance(self.commit_lsn).max(log_expired_lsn.min(self.commit_lsn));
+        self.shared.log.find_held_lsn().map_or(lsn, |held_lsn| held_lsn.min(lsn))
     }
 
     /// Follows the log. Cancel safe: the next call skips past a partly applied record.

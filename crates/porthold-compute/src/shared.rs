@@ -224,12 +224,14 @@ impl Shared {
         lock_spinning(&self.inbox).open(sequencer.epoch);
         *guard = Some(sequencer);
         self.is_primary.store(true, Ordering::Release);
+        self.cache.publish_role(true);
     }
 
     /// Closes the writer, discards the overlay and fails the commits in flight (invariant 7).
     pub fn close_sequencer(&self) {
         let mut guard = self.sequencer.lock();
         self.is_primary.store(false, Ordering::Release);
+        self.cache.publish_role(false);
         let mut inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
         let mut sequencer = guard.take();
         drop(guard);

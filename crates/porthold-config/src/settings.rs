@@ -69,6 +69,9 @@ pub struct Settings {
     /// How long an LSN stays readable after it is superseded.
     #[serde(with = "serde_duration")]
     pub retention: Duration,
+    /// How long a running read can keep its snapshot readable after it is superseded.
+    #[serde(with = "serde_duration")]
+    pub max_snapshot_age: Duration,
     /// How long the log keeps records that the page service has applied.
     #[serde(with = "serde_duration")]
     pub log_retention: Duration,
@@ -121,6 +124,7 @@ impl Default for Settings {
             log_page_reads: true,
             max_staleness: Duration::from_secs(5),
             retention: Duration::from_secs(60),
+            max_snapshot_age: Duration::from_secs(3600),
             log_retention: Duration::from_secs(120),
             commit_id_budget: None,
             unix_socket_directory: None,

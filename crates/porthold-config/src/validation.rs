@@ -145,6 +145,7 @@ fn check_settings(settings: &Settings) -> Check {
         ("max_staleness", settings.max_staleness),
         ("handover_timeout", settings.handover_timeout),
         ("retention", settings.retention),
+        ("max_snapshot_age", settings.max_snapshot_age),
         ("log_retention", settings.log_retention),
     ] {
         require!(duration <= MAX_DURATION, "{name}={duration:?} exceeds {MAX_DURATION:?}");

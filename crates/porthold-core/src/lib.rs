@@ -24,6 +24,7 @@ mod record;
 mod redo;
 mod running_time;
 mod shard;
+mod snapshot_holds;
 mod source;
 mod wall_clock;
 mod write_lock;
@@ -61,6 +62,7 @@ pub use record::{
 pub use redo::{Change, PageMut, Redo};
 pub use running_time::{LsnAge, RetentionClock, RunningClock};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
+pub use snapshot_holds::SnapshotHolds;
 pub use source::{Sink, Source};
 pub use wall_clock::WallClock;
 pub use write_lock::{

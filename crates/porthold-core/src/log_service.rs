@@ -344,6 +344,16 @@ pub trait LogService: LogIndex {
         Lsn(0)
     }
 
+    /// Asks the primary, through the log, to keep `lsn` readable for another `retention`. It needs no
+    /// write access and never blocks. The request can be lost, so repeat it a few times a second.
+    fn hold_snapshot(&self, _lsn: Lsn) {}
+
+    /// Returns the LSN at which [holds](Self::hold_snapshot) stop the horizon, as of the last status.
+    /// The log limits its age. It never blocks.
+    fn find_held_lsn(&self) -> Option<Lsn> {
+        None
+    }
+
     /// Tells the log that page node `node` has durably applied `lsn`. It never blocks.
     fn report_durable_lsn(&self, _node: &str, _lsn: Lsn) {}
 

@@ -8,7 +8,7 @@ use porthold_protocol::resp::MAX_OPERATIONS;
 
 use crate::channel::Consumer;
 use crate::request::{Command, Outcome, PendingCommit};
-use crate::{Reader, RequestId, Value};
+use crate::{Reader, RequestId, Snapshot, Value};
 
 /// A port closes a connection, with the other requests on it, after a far larger command.
 const MAX_CALL_BYTES: usize = 32 << 20;
@@ -96,6 +96,17 @@ impl Reader {
             session.advance_token(lsn);
         }
         commit.resolve_outcome(result)
+    }
+
+    /// Keeps `snapshot` readable for another `retention`, until it has been superseded for the cluster's
+    /// `max_snapshot_age`. Either token may call it. Repeat it a few times a second while the read lasts.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::TooOld`] if `snapshot` has expired. Otherwise as [`Self::call`].
+    pub fn hold_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
+        let words = ["SNAPSHOT.HOLD", &snapshot.lsn().0.to_string()];
+        self.run_call(Command::from_words(&words, true)).map(drop)
     }
 
     /// Keeps `lsn` readable on every node for at least `ttl`, and returns the pin's id.

@@ -89,6 +89,13 @@ impl Reader {
         self.channel.view.has_live_cache()
     }
 
+    /// Returns whether the node acts as the primary, whose `Min` snapshots include its acknowledged
+    /// commits. One that is paused or cut off may have been replaced, for up to `max_staleness`.
+    #[inline]
+    pub fn is_node_primary(&self) -> bool {
+        self.channel.view.is_node_primary()
+    }
+
     /// Sets the time limit of each later request.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.timeout = timeout;

@@ -46,6 +46,11 @@ impl View {
         self.cache.as_ref().is_some_and(|cache| !cache.has_owner_exited())
     }
 
+    #[inline]
+    pub fn is_node_primary(&self) -> bool {
+        self.cache.as_ref().is_some_and(AttachedCache::is_primary)
+    }
+
     pub fn position(&self) -> LogPosition {
         self.position
     }

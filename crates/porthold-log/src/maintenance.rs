@@ -33,6 +33,7 @@ impl Maintenance {
         let evicted = storage.table.write().evict_large_payload(shared.options.tail_bytes);
         drop(evicted);
         let commit_lsn = storage.table.read().find_recent_commit_lsn().unwrap_or_default();
+        shared.retention_clocks.lock().held.advance(commit_lsn);
         let Lsn(expired_lsn) = shared.retention_clocks.lock().committed.advance(commit_lsn);
         shared.expired_commit_lsn.store(expired_lsn, Ordering::Relaxed);
         let previous = storage.manifest.get_contents();

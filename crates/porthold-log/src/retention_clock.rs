@@ -20,6 +20,8 @@ pub(crate) struct RetentionClocks {
     pub applied: RetentionClock,
     /// The last commit, over `retention`. A primary that has just started takes its horizon from it.
     pub committed: RetentionClock,
+    /// The last commit, over `max_snapshot_age`. It limits the holds of long reads.
+    pub held: RetentionClock,
     /// The end of the newest archive file, over `undated_id_retention`.
     pub archived: RetentionClock,
 }
@@ -33,6 +35,7 @@ impl RetentionClocks {
         Self {
             applied: create_clock(settings.log_retention),
             committed: create_clock(settings.retention),
+            held: create_clock(settings.max_snapshot_age),
             archived: create_clock(options.undated_id_retention),
         }
     }
@@ -41,6 +44,7 @@ impl RetentionClocks {
         LogRetentionSamples {
             applied: self.applied.list_ages().map(encode_sample).collect(),
             committed: self.committed.list_ages().map(encode_sample).collect(),
+            held: self.held.list_ages().map(encode_sample).collect(),
             archived: self.archived.list_ages().map(encode_sample).collect(),
         }
     }
@@ -49,6 +53,7 @@ impl RetentionClocks {
     pub fn merge_samples(&mut self, samples: &LogRetentionSamples) {
         self.applied.merge_ages(samples.applied.iter().map(decode_sample));
         self.committed.merge_ages(samples.committed.iter().map(decode_sample));
+        self.held.merge_ages(samples.held.iter().map(decode_sample));
         self.archived.merge_ages(samples.archived.iter().map(decode_sample));
     }
 }

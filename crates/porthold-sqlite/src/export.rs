@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn};
@@ -11,11 +12,12 @@ use tempfile::NamedTempFile;
 use crate::Result;
 use crate::fetch_buffer::FetchBuffer;
 use crate::layout::{BLOCK_BYTES, get_block_page};
+use crate::snapshot_holder::SnapshotSlot;
 use crate::store::Store;
 
 /// Writes a new, durable SQLite file at `path`. After an error, nothing is at `path`.
 pub(crate) fn export_file(
-    store: &Store,
+    store: &Arc<Store>,
     lsn: Lsn,
     path: &Path,
     timeout: Duration,
@@ -36,6 +38,8 @@ pub(crate) fn export_file(
     }
     let mut reader = store.open_reader()?;
     reader.take_past_snapshot(lsn, timeout)?;
+    let mut slot = SnapshotSlot::new(store);
+    slot.set_snapshot(Some(lsn));
     let view = reader.read_version(lsn, timeout)?.view;
     let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
     let directory = parent.unwrap_or(Path::new("."));

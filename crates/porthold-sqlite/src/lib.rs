@@ -39,6 +39,7 @@ pub mod prefetch;
 mod queue;
 mod reader;
 mod session;
+mod snapshot_holder;
 mod store;
 mod view;
 mod write_set;

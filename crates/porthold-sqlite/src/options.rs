@@ -33,6 +33,8 @@ pub(crate) enum Location {
 pub(crate) struct ConnectionOptions {
     /// Where each read transaction starts.
     pub position: Position,
+    /// Whether reads on a replica node include every acknowledged commit, as those on the primary do.
+    pub follows_primary: bool,
     /// Bounds each wait for the cluster.
     pub timeout: Duration,
     pub is_read_only: bool,
@@ -47,14 +49,21 @@ pub(crate) struct ConnectionOptions {
 impl ConnectionOptions {
     /// Returns the URI parameters that give a connection to a handle these options, each after a `&`.
     pub fn format_parameters(&self) -> String {
-        let Self { position, timeout, is_read_only, allows_autocommit_returning, allows_export } =
-            *self;
+        let Self {
+            position,
+            timeout,
+            is_read_only,
+            allows_autocommit_returning,
+            allows_export,
+            ..
+        } = *self;
         let mut text = format!("&{INHERITED_PREFIX}timeout_ms={}", timeout.as_millis());
         if let Position::At(lsn) = position {
             text += &format!("&{INHERITED_PREFIX}lsn={lsn}");
         }
         let flags = [
             (matches!(position, Position::Latest), "consistency=latest"),
+            (!self.follows_primary && matches!(position, Position::Min(_)), "consistency=session"),
             (is_read_only, "role=replica"),
             (allows_autocommit_returning, "autocommit_returning=1"),
             (allows_export, "allow_export=1"),
@@ -86,6 +95,7 @@ impl UriOptions {
         let mut node_name = None;
         let mut connection = ConnectionOptions {
             position: Position::Min(Lsn(0)),
+            follows_primary: true,
             timeout: DEFAULT_TIMEOUT,
             is_read_only: false,
             allows_autocommit_returning: false,
@@ -93,6 +103,10 @@ impl UriOptions {
         };
         let has_handle = parameters.iter().any(|(key, _)| key == "handle");
         for (index, (key, value)) in parameters.iter().enumerate() {
+            // By convention these are the driver's. Go's repeat `_pragma`.
+            if key.starts_with('_') {
+                continue;
+            }
             if parameters[..index].iter().any(|(earlier_key, _)| earlier_key == key) {
                 return refuse(&format!("the URI parameter {key} is repeated"));
             }
@@ -109,7 +123,13 @@ impl UriOptions {
                         Some(parameter.select_value([("primary", true), ("replica", false)])?);
                 }
                 "takeover" => takes_over = parameter.parse_flag()?,
-                "cache_size" => {
+                // The JDBC driver takes `cache_size`, the name in 0.4.0, for its pragma.
+                "compute_cache_size" | "cache_size" if cache_size.is_some() => {
+                    return refuse(
+                        "the URI parameter compute_cache_size is repeated as cache_size",
+                    );
+                }
+                "compute_cache_size" | "cache_size" => {
                     let size = porthold_config::parse_size(parameter.value);
                     cache_size = Some(
                         size.map_err(|_| parameter.create_error("a size such as 4GiB or 48GB"))?,
@@ -117,6 +137,7 @@ impl UriOptions {
                 }
                 "lsn" => lsn = Some(Lsn(parameter.parse_value("an LSN")?)),
                 "consistency" => {
+                    connection.follows_primary = false;
                     connection.position = parameter.select_value([
                         ("session", Position::Min(Lsn(0))),
                         ("latest", Position::Latest),
@@ -140,9 +161,8 @@ impl UriOptions {
                 "nolock" | "immutable" if parameter.parse_flag()? => {
                     return refuse(&format!("{key}={value} is not supported"));
                 }
-                // SQLite's own parameters, and by convention those of drivers.
+                // SQLite's own parameters.
                 "vfs" | "mode" | "cache" | "psow" | "nolock" | "immutable" => {}
-                _ if key.starts_with('_') => {}
                 _ => return refuse(&format!("the URI parameter {key}={value} is unknown")),
             }
         }
@@ -154,7 +174,9 @@ impl UriOptions {
         let location = match (location, node_name) {
             (location, None) => location,
             (Location::Path(_), Some(_)) if takes_over || cache_size.is_some() => {
-                return refuse("takeover and cache_size are for an embedded compute, not for node");
+                return refuse(
+                    "takeover and compute_cache_size are for an embedded compute, not for node",
+                );
             }
             (Location::Path(path), Some(node_name)) => Location::Node { path, node_name },
             (_, Some(_)) => return refuse("node requires dir or cluster"),
@@ -189,6 +211,7 @@ impl UriOptions {
         let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)))
             && get_value(&format!("{INHERITED_PREFIX}role")) != Some("replica");
         connection.is_read_only = !is_writable || lsn.is_some();
+        connection.follows_primary &= !connection.is_read_only;
         connection.position = lsn.map_or(connection.position, Position::At);
         let uses_tls = uses_tls.unwrap_or(true);
         Ok(Self { location, credentials_directory, uses_tls, mode, cache_size, connection })

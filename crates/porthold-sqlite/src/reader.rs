@@ -8,6 +8,7 @@ use porthold_local::{Reader, Snapshot};
 
 use crate::attached::AttachedNode;
 use crate::layout::SUPERBLOCK_PAGE;
+use crate::options::ConnectionOptions;
 use crate::store::{Backend, POLL_INTERVAL, Store, Version, fetch_page};
 
 /// A snapshot is only an LSN. Each read checks that it is still readable.
@@ -143,7 +144,15 @@ impl<'a> StoreReader<'a> {
 
     /// Returns the snapshot of a new read transaction.
     #[inline]
-    pub fn take_read_snapshot(&mut self, position: Position, timeout: Duration) -> Result<Lsn> {
+    pub fn take_read_snapshot(&mut self, options: &ConnectionOptions) -> Result<Lsn> {
+        let &ConnectionOptions { position, timeout, .. } = options;
+        // A node can lose the role at any time, and its writers' reads must not start to lag then.
+        if options.follows_primary
+            && let Source::Attached(attached) = &mut self.source
+            && !attached.get_reader().is_node_primary()
+        {
+            return self.take_snapshot(Position::Latest, timeout);
+        }
         // Only the primary's own commits are visible as soon as they are acknowledged.
         if let Position::Min(_) = position
             && let Source::Embedded(compute) = self.source
@@ -176,6 +185,15 @@ impl<'a> StoreReader<'a> {
             self.take_snapshot(Position::Min(token), timeout)?;
         }
         Ok(())
+    }
+
+    /// Keeps `lsn` readable for another `retention`, within the cluster's `max_snapshot_age`.
+    pub fn hold_snapshot(&mut self, lsn: Lsn, timeout: Duration) -> Result<()> {
+        match &mut self.source {
+            Source::Embedded(compute) => compute.hold_snapshot(lsn),
+            Source::Attached(attached) => attached
+                .run_request(timeout, |reader, _| reader.hold_snapshot(Snapshot::from_lsn(lsn))),
+        }
     }
 
     /// Reads part of a cached page at `lsn`, and returns its `page_lsn`.

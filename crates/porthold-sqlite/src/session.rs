@@ -7,7 +7,7 @@ mod write_lock;
 use std::cell::RefCell;
 
 use porthold_core::{Lsn, PageWrites, WriteLock};
-use porthold_embed::PageGuard;
+use porthold_embed::{PageGuard, Position};
 
 pub(crate) use self::commit::Pipeline;
 use self::commit::Writer;
@@ -18,6 +18,7 @@ use crate::fetch_buffer::FetchBuffer;
 use crate::layout::{BLOCK_BYTES, get_block_page};
 use crate::options::ConnectionOptions;
 use crate::reader::{Source, StoreReader};
+use crate::snapshot_holder::SnapshotSlot;
 use crate::store::{Store, Version};
 use crate::view::View;
 use crate::write_set::{WriteSet, split_into_blocks};
@@ -35,6 +36,7 @@ pub(crate) struct Session<'a> {
     /// Whether SQLite's own page cache may differ from `view`.
     is_page_cache_stale: bool,
     is_reading: bool,
+    snapshot_slot: SnapshotSlot,
     fetch_buffer: RefCell<FetchBuffer<'a>>,
     /// A prefix of the file, for reads that have no lock or must not fail.
     preloaded_bytes: Vec<u8>,
@@ -58,7 +60,14 @@ pub(crate) struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub fn new(store: &'a Store, options: ConnectionOptions) -> VfsResult<Self> {
+    pub fn new(
+        store: &'a Store,
+        options: ConnectionOptions,
+        mut snapshot_slot: SnapshotSlot,
+    ) -> VfsResult<Self> {
+        if let Position::At(lsn) = options.position {
+            snapshot_slot.set_snapshot(Some(lsn));
+        }
         Ok(Self {
             store,
             reader: store.open_reader()?.into(),
@@ -67,6 +76,7 @@ impl<'a> Session<'a> {
             commit_lsn: None,
             is_page_cache_stale: false,
             is_reading: false,
+            snapshot_slot,
             fetch_buffer: RefCell::default(),
             preloaded_bytes: Vec::new(),
             changes: None,
@@ -146,23 +156,24 @@ impl<'a> Session<'a> {
     pub fn begin_read(&mut self) -> VfsResult<()> {
         self.preloaded_bytes = Vec::new();
         if !self.holds_lock {
-            let ConnectionOptions { position, timeout, .. } = self.options;
+            let timeout = self.options.timeout;
             let reader = self.reader.get_mut();
-            let lsn = reader.take_read_snapshot(position, timeout)?;
+            let lsn = reader.take_read_snapshot(&self.options)?;
             if self.commit_lsn.is_none() || lsn != self.view.lsn {
                 let version = reader.read_version(lsn, timeout)?;
                 self.set_version(version);
             }
         }
         self.is_reading = true;
+        self.snapshot_slot.set_snapshot(Some(self.view.lsn));
         Ok(())
     }
 
     /// Fails if a read transaction that began now would include a later commit.
     pub fn check_snapshot_is_current(&self) -> VfsResult<()> {
-        let ConnectionOptions { position, timeout, .. } = self.options;
+        let timeout = self.options.timeout;
         let mut reader = self.reader.borrow_mut();
-        let lsn = reader.take_read_snapshot(position, timeout)?;
+        let lsn = reader.take_read_snapshot(&self.options)?;
         let commit_lsn = reader.read_version(lsn, timeout)?.commit_lsn;
         if self.commit_lsn == Some(commit_lsn) { Ok(()) } else { Err(VfsError::StaleSnapshot) }
     }
@@ -179,6 +190,9 @@ impl<'a> Session<'a> {
     pub fn end_read(&mut self) {
         self.end_write();
         self.is_reading = false;
+        if !matches!(self.options.position, Position::At(_)) {
+            self.snapshot_slot.set_snapshot(None);
+        }
         self.preloaded_bytes = Vec::new();
         self.fetch_buffer.get_mut().end_transaction();
         self.forget_pending_view();

@@ -15,6 +15,7 @@ use crate::ffi::ForkGuard;
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, Superblock, decode_superblock, matches_name};
 use crate::lease::Lease;
 use crate::reader::StoreReader;
+use crate::snapshot_holder::SnapshotHolder;
 use crate::view::View;
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -28,6 +29,7 @@ pub(crate) struct Store {
     /// The name in the superblock, once one has been read.
     recorded_name: OnceLock<String>,
     pub backend: Backend,
+    pub snapshot_holder: SnapshotHolder,
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
     pub lease: Lease,
@@ -65,6 +67,7 @@ impl Store {
             name: name.into(),
             recorded_name: OnceLock::new(),
             backend,
+            snapshot_holder: SnapshotHolder::default(),
             primary_count: Mutex::new(0),
             lease: Lease::new(),
         })

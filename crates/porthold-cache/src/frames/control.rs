@@ -59,6 +59,8 @@ pub(crate) struct ControlBlock {
     /// The reading of `CLOCK_BOOTTIME` until which `visible_lsn` counts as recent.
     pub(crate) fresh_until_ns: CacheAligned<AtomicU64>,
     pub(super) undo: UndoControl,
+    /// See [`Cache::publish_role`](crate::Cache::publish_role).
+    pub(crate) is_primary: CacheAligned<AtomicU8>,
 }
 
 // SAFETY: every field consists of atomic integers, and nothing reads the padding.

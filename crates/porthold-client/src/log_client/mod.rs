@@ -2,6 +2,7 @@
 
 mod call;
 mod history;
+mod holds;
 mod log_end;
 mod nodes;
 mod observation;
@@ -306,6 +307,16 @@ impl LogService for LogClient {
         let status = self.nodes.last_status.lock();
         let is_old_enough = Duration::from_millis(status.retention_ms) >= retention;
         Lsn(if is_old_enough { status.expired_lsn } else { 0 })
+    }
+
+    fn hold_snapshot(&self, lsn: Lsn) {
+        if self.nodes.holds.lock().add_hold(lsn) {
+            drop(self.nodes.statuses.join_round(()));
+        }
+    }
+
+    fn find_held_lsn(&self) -> Option<Lsn> {
+        self.nodes.holds.lock().find_held_lsn()
     }
 
     fn report_durable_lsn(&self, node: &str, lsn: Lsn) {

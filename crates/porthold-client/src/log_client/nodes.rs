@@ -14,6 +14,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout_at};
 
 use super::call::Call;
+use super::holds::Holds;
 use super::log_end::VerifiedLeader;
 use super::observation::Observation;
 use super::old_file::OldFile;
@@ -39,6 +40,7 @@ pub(super) struct Nodes {
     pub divergence_found: Notify,
     pub statuses: Rounds<(), Result<LogStatus>>,
     pub last_status: Mutex<LogStatusReply>,
+    pub holds: Mutex<Holds>,
     /// The sender of `last_status`. Unlike that field's `leader_id`, no hint changes it.
     pub verified_leader: Mutex<Option<VerifiedLeader>>,
     /// One for each node, created on first use.
@@ -98,6 +100,7 @@ impl Nodes {
             divergence_found: Notify::new(),
             statuses: Rounds::default(),
             last_status: Mutex::default(),
+            holds: Mutex::default(),
             verified_leader: Mutex::default(),
             end_clients: OnceLock::new(),
             demand: DemandSender::default(),

@@ -49,13 +49,15 @@ pub(super) async fn answer_statuses(nodes: Arc<Nodes>) {
             .filter_map(|position| Some(Lsn(position.upgrade()?.load(Ordering::Relaxed))))
             .max()
             .unwrap_or_default();
-        let request = create_request(LogMethod::ReadStatus, position, Lsn(0));
+        let mut request = create_request(LogMethod::ReadStatus, position, Lsn(0));
+        request.0.held_lsn = nodes.holds.lock().unsent_lsn.take().map(|lsn| lsn.0);
         let query = async {
             let (call, (mut reply, _)) = nodes.call_log(open_call.take(), request).await?;
             // A call sends each epoch once, so it is reused only after that is recorded.
             nodes.observe_lineage(reply.lineage.take()).await?;
             open_call = Some(call);
             nodes.observation.observe_lsn(Lsn(reply.end_lsn));
+            nodes.holds.lock().record_status(&reply);
             *nodes.last_status.lock() = reply.clone();
             *nodes.verified_leader.lock() = VerifiedLeader::from_status(&reply);
             if reply.is_congested {

@@ -71,7 +71,7 @@ impl Cluster {
         let file =
             tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
         let write = self.write_backup(file.as_file(), path, &transport, &log, lsn, on_progress);
-        let summary = run_pinned(self, lsn, write).await?;
+        let summary = run_pinned(self, &log, lsn, write).await?;
         file.as_file().sync_all().describe("write", path)?;
         file.persist_noclobber(path).describe("create", path)?;
         sync_parent(path)?;

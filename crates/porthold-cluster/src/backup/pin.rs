@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use porthold_client::resp::Connection;
-use porthold_core::Lsn;
+use porthold_core::{LogService, Lsn};
 use porthold_protocol::resp::Reply;
 use tokio::time::{Instant, sleep};
 
@@ -19,18 +19,21 @@ const UNPIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs `operation` with `lsn` pinned, from the first moment that a primary accepts the pin.
 ///
-/// It does not wait for that moment: there may be no primary, or one that refuses every write
-/// because a disk is full. If the horizon passes `lsn` meanwhile, reads fail with `TOOOLD`.
+/// It does not wait for that moment: the primary may have no client port, or refuse every write
+/// because a disk is full. A hold keeps `lsn` meanwhile, for at most `max_snapshot_age`.
 pub(super) async fn run_pinned<T>(
     cluster: &Cluster,
+    log: &impl LogService,
     lsn: Lsn,
     operation: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let mut pin = ExportPin { cluster, lsn, id: None };
+    log.hold_snapshot(lsn);
     let delay = pin.refresh_pin().await?;
     let result = tokio::select! {
         result = operation => result,
         never = pin.keep_pin(delay) => match never {},
+        never = keep_hold(log, lsn) => match never {},
     };
     if let Some(id) = &pin.id {
         // A pin that cannot be removed expires.
@@ -38,6 +41,13 @@ pub(super) async fn run_pinned<T>(
         let _ = retry_until(Instant::now() + UNPIN_TIMEOUT, || pin.call_primary(&arguments)).await;
     }
     result
+}
+
+async fn keep_hold(log: &impl LogService, lsn: Lsn) -> Infallible {
+    loop {
+        log.hold_snapshot(lsn);
+        sleep(RETRY_INTERVAL).await;
+    }
 }
 
 struct ExportPin<'a> {

@@ -20,8 +20,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use porthold_config::Role;
-use porthold_core::{Error, Lsn, Result, Shard};
+use porthold_core::{Error, Lsn, Result, Shard, SnapshotHolds};
 use porthold_protocol::log_codec::{Packet, PacketReader};
 use porthold_protocol::wire::log_peer_server::LogPeerServer;
 use porthold_protocol::wire::log_server::{Log, LogServer};
@@ -53,6 +54,7 @@ struct LogService {
     congestion: Arc<congestion::Congestion>,
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
+    holds: Arc<Mutex<SnapshotHolds>>,
     report_forwarder: Arc<forward::ReportForwarder>,
 }
 
@@ -62,6 +64,7 @@ pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
         congestion: Arc::default(),
         presence: Arc::default(),
         shards: Arc::default(),
+        holds: Arc::default(),
         report_forwarder: Default::default(),
     };
     Routes::new(LogServer::new(service))
@@ -127,7 +130,9 @@ impl LogService {
             let (after, through) = (Lsn(request.after_lsn), Lsn(request.through_lsn));
             match method {
                 LogMethod::ReadStatus => {
-                    return self.serve_statuses(observation, requests, replies).await;
+                    return self
+                        .serve_statuses(observation, request.held_lsn, requests, replies)
+                        .await;
                 }
                 LogMethod::Write => {
                     let claim = request.claim;
@@ -181,9 +186,22 @@ impl LogService {
         observation.check_history(shared).await
     }
 
+    /// Adds a request's `held_lsn`, and returns that of its reply.
+    fn update_holds(&self, held_lsn: Option<u64>) -> Option<u64> {
+        let settings = &self.shared.cluster.settings;
+        let mut holds = self.holds.lock();
+        if let Some(lsn) = held_lsn {
+            holds.add_hold(Lsn(lsn), settings.retention);
+        }
+        let lsn = holds.find_held_lsn()?;
+        let clock = &self.shared.retention_clocks.lock().held;
+        Some(lsn.max(clock.find_lsn_older_than(settings.max_snapshot_age)).0)
+    }
+
     async fn serve_statuses(
         &self,
         observation: ClientObservation,
+        mut held_lsn: Option<u64>,
         mut requests: PacketReader<LogRequest>,
         replies: Replies,
     ) -> Result<()> {
@@ -214,11 +232,13 @@ impl LogService {
                 expired_lsn: shared.expired_commit_lsn.load(Ordering::Relaxed),
                 leader_id: shared.id,
                 leadership_id: shared.process_id ^ view.leadership.map_or(0, |it| it.term),
+                held_lsn: self.update_holds(held_lsn),
                 is_congested: self.congestion.is_append_late(),
                 retention_ms: shared.cluster.settings.retention.as_millis() as u64,
             };
             replies.send(reply, Bytes::new()).await?;
             let (request, _) = read_request(&mut requests).await?;
+            held_lsn = request.held_lsn;
             self.congestion.record_position(request.after_lsn, due_lsn, due_at);
             view = shared.read_verified_view().await?;
             if !(1..due_lsn).contains(&request.after_lsn) {

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use porthold_cluster::FaultAction;
 use porthold_core::metrics::Registry;
 use porthold_sqlite::Database;
 use rand::rngs::SmallRng;
@@ -18,6 +19,10 @@ pub const PAYMENTS_PER_MERCHANT: i64 = 1200;
 const PAYMENTS_PER_DAY: i64 = 100_000;
 /// Longer than any fetch, so that the unused prefetches of a query are counted as its own.
 const SETTLE_TIME: Duration = Duration::from_millis(50);
+
+const NODE_NAME: &str = "replica-0";
+const WARM_RUN_COUNT: usize = 5;
+const OPEN_COUNT: u32 = 1000;
 
 /// A name, the number of payments for each value of the parameter, and the SQL.
 pub const QUERIES: [(&str, i64, &str); 7] = [
@@ -69,6 +74,9 @@ pub struct Arguments {
     /// Runs of each query, each with another parameter.
     #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
+    /// Read a compute node's cache instead of an embedded compute's.
+    #[arg(long)]
+    node: bool,
 }
 
 struct Measurement {
@@ -80,8 +88,17 @@ struct Measurement {
 }
 
 pub fn run_cold_queries(arguments: &Arguments) -> Result<()> {
-    let cluster = BenchmarkCluster::start(|path| create_payments(path, arguments.payments))?;
-    let replica = Database::open(&cluster.get_uri("role=replica"))?;
+    let create_file = |path: &Path| create_payments(path, arguments.payments);
+    let cluster = match arguments.node {
+        true => BenchmarkCluster::start_with_computes(create_file)?,
+        false => BenchmarkCluster::start(create_file)?,
+    };
+    let uri = cluster.get_uri(&match arguments.node {
+        true => format!("node={NODE_NAME}"),
+        false => "role=replica".into(),
+    });
+    let replica =
+        Replica { database: Database::open(&uri)?, cluster: &cluster, is_node: arguments.node };
     let mut random = SmallRng::seed_from_u64(1);
     println!(
         "query           cold ms: median, max   warm ms  local ms   fetches  needed  max ratio"
@@ -108,12 +125,62 @@ pub fn run_cold_queries(arguments: &Arguments) -> Result<()> {
              {fetch_count:9} {needed_count:7} {max_ratio:10.2}"
         );
     }
+    println!(
+        "open, one lookup and close: {:.0?}, and {:.0?} on the local file",
+        time_opens(Path::new(&uri))?,
+        time_opens(&cluster.source_path)?
+    );
     Ok(())
+}
+
+struct Replica<'a> {
+    database: Database,
+    cluster: &'a BenchmarkCluster,
+    is_node: bool,
+}
+
+impl Replica<'_> {
+    fn clear_cache(&self) -> Result<()> {
+        if self.is_node {
+            return self.cluster.apply_fault(FaultAction::WipeCache, NODE_NAME, None);
+        }
+        self.database.compute().cache().clear();
+        Ok(())
+    }
+
+    fn count_fetches(&self) -> Result<u64> {
+        if self.is_node {
+            return self.cluster.count_fetches(NODE_NAME);
+        }
+        Ok(count_fetches(&self.database))
+    }
+}
+
+/// Returns the mean time of a connection that serves one cached query.
+fn time_opens(path: &Path) -> Result<Duration> {
+    let started_at = Instant::now();
+    for _ in 0..OPEN_COUNT {
+        time_query(&Connection::open(path)?, "SELECT name FROM accounts WHERE id = ?", 1)?;
+    }
+    Ok(started_at.elapsed() / OPEN_COUNT)
+}
+
+/// Returns the rows and the shortest time of several runs.
+fn time_warm_query(
+    connection: &Connection,
+    sql: &str,
+    parameter: i64,
+) -> Result<(Vec<Vec<Value>>, Duration)> {
+    let (rows, mut shortest_time) = time_query(connection, sql, parameter)?;
+    for _ in 1..WARM_RUN_COUNT {
+        shortest_time = shortest_time.min(time_query(connection, sql, parameter)?.1);
+    }
+    Ok((rows, shortest_time))
 }
 
 /// Only the schema is cached when the cold query starts.
 fn measure_query(
-    replica: &Database,
+    replica: &Replica<'_>,
     path: &Path,
     sql: &str,
     parameter: i64,
@@ -124,17 +191,16 @@ fn measure_query(
     take_page_read_count(&local);
     let (expected_rows, _) = time_query(&local, sql, parameter)?;
     let needed_count = take_page_read_count(&local);
-    let (_, local_time) = time_query(&local, sql, parameter)?;
+    let (_, local_time) = time_warm_query(&Connection::open(path)?, sql, parameter)?;
 
-    replica.compute().cache().clear();
-    let connection = replica.connect()?;
+    replica.clear_cache()?;
+    let connection = replica.database.connect()?;
     connection.prepare_cached(sql)?;
-    let initial_count = count_fetches(replica);
+    let initial_count = replica.count_fetches()?;
     let (cold_rows, cold_time) = time_query(&connection, sql, parameter)?;
     std::thread::sleep(SETTLE_TIME);
-    let fetch_count = count_fetches(replica) - initial_count;
-    time_query(&connection, sql, parameter)?;
-    let (warm_rows, warm_time) = time_query(&connection, sql, parameter)?;
+    let fetch_count = replica.count_fetches()? - initial_count;
+    let (warm_rows, warm_time) = time_warm_query(&connection, sql, parameter)?;
     ensure!(
         cold_rows == expected_rows && warm_rows == expected_rows,
         "the result differs from the local file's for parameter={parameter}: {sql}"

@@ -7,12 +7,13 @@
 //! may have held process-wide locks.
 
 use std::cell::RefCell;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 
 use crate::error::{VfsError, VfsResult};
 
 static GUARD_COUNT: AtomicUsize = AtomicUsize::new(0);
+static FORK_COUNT: AtomicU64 = AtomicU64::new(0);
 static IS_FORKED: AtomicBool = AtomicBool::new(false);
 /// Held by the forking thread during `fork`, and by every user of a [`ForkSafeMutex`]. Unlike
 /// `parking_lot`'s, this mutex has no state outside itself.
@@ -24,6 +25,7 @@ thread_local! {
 
 /// A mutex that is never locked in a new child. All share one lock, so keep its sections short, and
 /// do not nest them.
+#[derive(Default)]
 pub(crate) struct ForkSafeMutex<T>(Mutex<T>);
 
 impl<T> ForkSafeMutex<T> {
@@ -77,10 +79,17 @@ impl Drop for ForkGuard {
 }
 
 extern "C" fn mark_child() {
+    FORK_COUNT.fetch_add(1, Ordering::Relaxed);
     release_fork_lock();
     if GUARD_COUNT.load(Ordering::SeqCst) > 0 {
         IS_FORKED.store(true, Ordering::Relaxed);
     }
+}
+
+/// Returns a number that differs between a child and its parent.
+#[inline]
+pub(crate) fn get_fork_count() -> u64 {
+    FORK_COUNT.load(Ordering::Relaxed)
 }
 
 #[inline]

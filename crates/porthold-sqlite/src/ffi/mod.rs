@@ -33,7 +33,7 @@ mod trace;
 mod transaction;
 mod vfs;
 
-pub(crate) use fork::{ForkGuard, ForkSafeMutex, check_process, is_forked};
+pub(crate) use fork::{ForkGuard, ForkSafeMutex, check_process, get_fork_count, is_forked};
 pub use library::register_vfs;
 pub(crate) use library::{get_connection_options, get_database};
 pub(crate) use queue_connection::QueueConnection;

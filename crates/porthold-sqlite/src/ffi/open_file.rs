@@ -29,6 +29,7 @@ use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
 use crate::options::UriOptions;
 use crate::session::Session;
+use crate::snapshot_holder::SnapshotSlot;
 
 /// The header fields that SQLite compares after each shared lock, to validate its page cache.
 const VERSION_FIELDS: (u64, usize) = (24, 16);
@@ -111,7 +112,7 @@ impl OpenFile {
         options.is_read_only |= is_read_only || database.is_read_only();
         // SAFETY: the store is on the heap, and `database` keeps it alive longer than its borrowers.
         let store = unsafe { &*Arc::as_ptr(database.store()) };
-        let mut session = Session::new(store, options)?;
+        let mut session = Session::new(store, options, SnapshotSlot::new(database.store()))?;
         // SQLite takes the page size from a read of the header that holds no lock.
         session.preload_header()?;
         Ok(Self {

@@ -43,7 +43,7 @@ impl Session<'_> {
     /// Waits as the start of a read transaction does, so that a deposed primary returns no old result.
     pub fn check_lease(&mut self) -> Result<()> {
         let reader = self.reader.get_mut();
-        reader.take_read_snapshot(self.options.position, self.options.timeout).map(drop)
+        reader.take_read_snapshot(&self.options).map(drop)
     }
 
     /// Waits up to `timeout` for the write lock, and returns whether the session holds it. If not,
