@@ -51,6 +51,10 @@ pub(crate) struct Session<'a> {
     /// result before the transaction's end.
     pub is_lock_reserved: bool,
     base: Option<PendingBase>,
+    /// How many more writes load their pages before they take the lock. A miss in a write renews it.
+    pub dry_run_count: u32,
+    /// Whether writes take no lock, and so can never commit.
+    is_dry_run: bool,
     /// Storage for a commit's encoding. Empty between calls.
     writes: PageWrites,
     /// Whether a write transaction is refused if the file has any content, as an import is.
@@ -85,6 +89,8 @@ impl<'a> Session<'a> {
             holds_lock: false,
             is_lock_reserved: false,
             base: None,
+            dry_run_count: 0,
+            is_dry_run: false,
             writes: PageWrites::default(),
             requires_empty_file: false,
             pipeline: None,

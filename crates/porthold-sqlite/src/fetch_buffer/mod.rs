@@ -85,6 +85,11 @@ impl<'a> FetchBuffer<'a> {
         self.prefetcher.record_read(offset);
     }
 
+    /// Returns whether a read of the transaction has missed the cache.
+    pub fn has_missed(&self) -> bool {
+        self.fetches.is_some()
+    }
+
     /// Drops the images and cancels the prefetches.
     #[inline]
     pub fn end_transaction(&mut self) {

@@ -17,6 +17,7 @@ const LIBVERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
 const CREATE_MODULE_INDEX: usize = 47;
 const DECLARE_VTAB_INDEX: usize = 50;
+const PROGRESS_HANDLER_INDEX: usize = 75;
 const SET_AUTHORIZER_INDEX: usize = 91;
 const TRACE_V2_INDEX: usize = 214;
 
@@ -27,6 +28,9 @@ pub(super) type SqlFunction =
 pub(super) type TraceSetter =
     unsafe extern "C" fn(*mut sqlite3, c_uint, *const c_void, *mut c_void) -> c_int;
 type AuthorizerSetter = unsafe extern "C" fn(*mut sqlite3, *const c_void, *mut c_void) -> c_int;
+type ProgressHandler = unsafe extern "C" fn(*mut c_void) -> c_int;
+type ProgressSetter =
+    unsafe extern "C" fn(*mut sqlite3, c_int, Option<ProgressHandler>, *mut c_void);
 type ModuleCreator =
     unsafe extern "C" fn(*mut sqlite3, *const c_char, *const sqlite3_module, *mut c_void) -> c_int;
 pub(super) type TableDeclarer = unsafe extern "C" fn(*mut sqlite3, *const c_char) -> c_int;
@@ -180,6 +184,12 @@ pub(super) fn get_trace_setter() -> Option<TraceSetter> {
 pub(super) fn get_authorizer_setter() -> Option<AuthorizerSetter> {
     // SAFETY: every supported version's table has this entry.
     unsafe { read_entry(get_table(), SET_AUTHORIZER_INDEX) }
+}
+
+/// Returns `sqlite3_progress_handler`, unless SQLite was built with `SQLITE_OMIT_PROGRESS_CALLBACK`.
+pub(super) fn get_progress_setter() -> Option<ProgressSetter> {
+    // SAFETY: every supported version's table has this entry.
+    unsafe { read_entry(get_table(), PROGRESS_HANDLER_INDEX) }
 }
 
 /// Returns `sqlite3_create_module` and `sqlite3_declare_vtab`, unless SQLite was built with

@@ -16,6 +16,13 @@ pub(super) fn split_keyword(mut sql: &[u8]) -> (String, &[u8]) {
     (String::from_utf8_lossy(word).to_ascii_uppercase(), rest)
 }
 
+/// Returns whether the first statement of `sql`, if it has one, only reads and writes rows.
+pub(super) fn is_data_statement(sql: &[u8]) -> bool {
+    const KEYWORDS: [&str; 8] =
+        ["", "INSERT", "UPDATE", "DELETE", "REPLACE", "SELECT", "WITH", "VALUES"];
+    KEYWORDS.contains(&split_keyword(sql).0.as_str())
+}
+
 fn skip_past<'a>(text: &'a [u8], terminator: &[u8]) -> &'a [u8] {
     let index = text.windows(terminator.len()).position(|window| window == terminator);
     index.map_or(&[], |index| &text[index + terminator.len()..])

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use rusqlite::ffi::sqlite3_file;
 
 use super::connection::RawConnection;
+use super::dry_run::prefetch_statement;
 use super::file::get_state_for_release;
 use super::private_state::{BusyHandler, TraceLayout};
 use crate::error::{VfsError, VfsResult};
@@ -90,6 +91,8 @@ unsafe extern "C" fn wait_for_lock(file: *mut c_void, _: c_int) -> c_int {
     };
     let (connection, handler) = (replacement.connection, replacement.application_handler);
     drop(replacement);
+    // SAFETY: as above.
+    unsafe { prefetch_statement(file.cast(), get_layout()) };
     let busy_timeout = get_layout().get_busy_timeout(connection);
     let deadline = Instant::now() + busy_timeout;
     for call_count in 0.. {

@@ -3,6 +3,7 @@
 
 mod api;
 mod connection;
+mod dry_run;
 mod extension;
 mod failed_statements;
 mod file;

@@ -14,6 +14,7 @@ use rusqlite::ffi::{
 };
 
 use super::connection::RawConnection;
+use super::dry_run::DryRunConnection;
 use super::failed_statements::FailedStatements;
 use super::lock_wait::LockWait;
 use super::module_blobs::{check_modules, wrap_modules};
@@ -44,6 +45,7 @@ pub(super) struct OpenFile {
     guards: Vec<PageGuard<'static>>,
     pub session: Session<'static>,
     pub lock_wait: LockWait,
+    pub dry_run_connection: Option<DryRunConnection>,
     pub database: Database,
     /// The object that SQLite knows this file by.
     object: *mut sqlite3_file,
@@ -119,6 +121,7 @@ impl OpenFile {
             guards: Vec::new(),
             session,
             lock_wait: LockWait::default(),
+            dry_run_connection: None,
             database,
             object,
             connection: std::ptr::null(),

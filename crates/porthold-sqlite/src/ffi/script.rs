@@ -11,8 +11,9 @@ use rusqlite::ErrorCode;
 use rusqlite::ffi::{SQLITE_ERROR, SQLITE_RANGE, sqlite3_value};
 
 use super::connection::{RawConnection, create_sql_error};
+use super::dry_run::prefetch_script;
 use super::functions::Call;
-use super::keyword::split_keyword;
+use super::keyword::{is_data_statement, split_keyword};
 use super::report::add_vfs_reason;
 use super::statement::Statement;
 use super::transaction::AbortStatement;
@@ -22,9 +23,6 @@ use crate::store::POLL_INTERVAL;
 
 /// The pragmas whose effect commits or rolls back with the transaction.
 const TRANSACTIONAL_PRAGMAS: [&str; 3] = ["USER_VERSION", "APPLICATION_ID", "DEFER_FOREIGN_KEYS"];
-/// These statements do not change how a later one compiles. A comment has the empty keyword.
-const DATA_KEYWORDS: [&str; 8] =
-    ["", "INSERT", "UPDATE", "DELETE", "REPLACE", "SELECT", "WITH", "VALUES"];
 /// Bounds the memory of the statements that are compiled ahead.
 const MAX_COMPILED_COUNT: usize = 64;
 
@@ -41,7 +39,10 @@ pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
         let text = "porthold_execute must be a statement of its own, outside a transaction";
         return Err(VfsError::Refused(text.into()).into());
     }
-    let mut script = Script::new(call.connection, call.get_text("script")?, &call.values[1..]);
+    let (text, arguments) = (call.get_text("script")?, &call.values[1..]);
+    // SAFETY: the file is the call's database, of which no method is running.
+    unsafe { prefetch_script(call.connection.get_file(call.schema), text, arguments) };
+    let mut script = Script::new(call.connection, text, arguments);
     let result = run_transaction(call, &mut script);
     roll_back_transaction(call, script.abort_statement.take());
     let token = call.with_file(|file| {
@@ -71,7 +72,11 @@ pub(super) struct Script<'a> {
 }
 
 impl<'a> Script<'a> {
-    fn new(connection: RawConnection, text: &'a CStr, arguments: &'a [*mut sqlite3_value]) -> Self {
+    pub fn new(
+        connection: RawConnection,
+        text: &'a CStr,
+        arguments: &'a [*mut sqlite3_value],
+    ) -> Self {
         let statements = Vec::new();
         Self { connection, statements, text, arguments, parameter_count: 0, abort_statement: None }
     }
@@ -111,11 +116,12 @@ impl<'a> Script<'a> {
         Ok(statement)
     }
 
-    /// Compiles the leading statements that only read and write rows.
-    fn compile_ahead(&mut self) -> rusqlite::Result<()> {
+    /// Compiles the leading statements that only read and write rows. None of them changes how a
+    /// later one compiles.
+    pub fn compile_ahead(&mut self) -> rusqlite::Result<()> {
         while !self.text.is_empty()
             && self.statements.len() < MAX_COMPILED_COUNT
-            && DATA_KEYWORDS.contains(&split_keyword(self.text.to_bytes()).0.as_str())
+            && is_data_statement(self.text.to_bytes())
         {
             match self.compile_next() {
                 Ok(statement) => self.statements.push(statement),
@@ -127,12 +133,17 @@ impl<'a> Script<'a> {
         Ok(())
     }
 
+    /// Runs the statements of [`Self::compile_ahead`], and discards the rows.
+    pub fn execute_compiled(&self) -> rusqlite::Result<()> {
+        self.statements.iter().try_for_each(|statement| {
+            check_transaction_is_open(self.connection)?;
+            statement.execute(|_| {})
+        })
+    }
+
     /// Runs every statement, and discards the rows.
     fn execute_statements(&mut self) -> rusqlite::Result<()> {
-        for statement in &self.statements {
-            check_transaction_is_open(self.connection)?;
-            statement.execute(|_| {})?;
-        }
+        self.execute_compiled()?;
         // SQLite reloads a changed schema only as a statement runs, so a valid one could fail to compile.
         if !self.text.is_empty()
             && let Err(error) = self.connection.begin_read(c"main")

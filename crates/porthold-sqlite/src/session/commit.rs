@@ -16,6 +16,8 @@ const SPILL_BLOCK_COUNT: usize = 1024;
 const MAX_BLOCK_COUNT: usize = MAX_RECORD_BYTES / PAGE_SIZE / 16 * 15;
 /// The buffer of a larger commit is not kept for the next.
 const MAX_SPARE_WRITE_BYTES: usize = 256 << 10;
+/// A fetch under the lock delays every writer for about as long as this many dry runs delay one.
+const DRY_RUNS_PER_MISS: u32 = 64;
 /// The write and read format versions in SQLite's header: 1 for a rollback journal, 2 for WAL.
 const FORMAT_VERSION_RANGE: std::ops::Range<usize> = 18..20;
 const CHANGE_COUNTER_OFFSET: u64 = 24;
@@ -48,9 +50,17 @@ pub(crate) struct Pipeline {
 }
 
 impl Session<'_> {
+    /// Makes every later write transaction run without the write lock, and fail to commit.
+    pub fn begin_dry_runs(&mut self) {
+        self.is_dry_run = true;
+        self.is_lock_reserved = true;
+    }
+
     /// Requires the write lock.
     pub fn begin_write(&mut self) -> VfsResult<()> {
-        self.check_lock()?;
+        if !self.is_dry_run {
+            self.check_lock()?;
+        }
         self.preloaded_bytes = Vec::new();
         if self.pipeline.is_none() {
             if self.requires_empty_file && self.view.file_size > 0 {
@@ -83,6 +93,9 @@ impl Session<'_> {
         let writer = self.writer.take();
         if let Some(writer) = &writer {
             self.view.file_size = writer.committed_size;
+            if self.fetch_buffer.get_mut().has_missed() {
+                self.dry_run_count = DRY_RUNS_PER_MISS;
+            }
         }
         if self.holds_lock && (writer.is_some() || !self.is_lock_reserved) {
             self.release_lock();

@@ -6,6 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rusqlite::ffi::*;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, ErrorCode, MAIN_DB};
 
 use crate::fixture::*;
@@ -326,4 +327,50 @@ fn script_holds_no_lock_while_it_waits_for_the_log() {
     scenario.complete_commit();
     call.join().unwrap().unwrap();
     assert_eq!(query_value::<i64>(&scenario.connection, SELECT_BALANCE), 103);
+}
+
+#[test]
+fn write_that_has_missed_before_fetches_without_the_lock() {
+    let statement = "UPDATE accounts SET balance = balance + 1 WHERE id = ?";
+    for sql in [statement, &format!("SELECT porthold_execute('{statement}', ?)")] {
+        let cluster = Cluster::new();
+        cluster.start_primary().create_accounts(1_000);
+        let primary = cluster.start_primary();
+        let (mut connection, other) = (primary.connect(), primary.connect());
+        let (sender, row_ids) = mpsc::channel();
+        let hook = move |_, _: &str, _: &str, row_id| sender.send(row_id).unwrap();
+        connection.update_hook(Some(hook)).unwrap();
+        let deposit = |connection: &Connection, id: i64| {
+            connection.prepare(sql).unwrap().query([id]).unwrap().next().unwrap();
+        };
+        deposit(&connection, 300);
+        let grant_count = count_lock_grants(&primary);
+        let requests = &primary.pages.gates().requests;
+        requests.hold_all();
+        thread::scope(|scope| {
+            scope.spawn(move || deposit(&connection, 900));
+            wait_until(|| requests.get_held_count() > 0);
+            assert_eq!(count_lock_grants(&primary), grant_count, "{sql}");
+            requests.open();
+        });
+        assert_eq!(row_ids.try_iter().collect::<Vec<_>>(), [300, 900]);
+        assert_eq!(get_total(&other), 100_002);
+    }
+}
+
+#[test]
+fn dry_run_writes_no_file() {
+    let (cluster, directory) = (Cluster::new(), tempfile::tempdir().unwrap());
+    cluster.start_primary().create_accounts(1_000);
+    let mut connection = cluster.start_primary().connect();
+    connection.execute_batch(DEPOSIT).unwrap();
+    let authorize = |context: AuthContext<'_>| match context.action {
+        AuthAction::Attach { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    };
+    connection.authorizer(Some(authorize)).unwrap();
+    let path = directory.path().join("export.db");
+    let sql = "SELECT porthold_execute('SELECT porthold_export(?)', ?)";
+    connection.query_row(sql, [path.to_str()], |_| Ok(())).unwrap_err();
+    assert!(!path.exists());
 }
