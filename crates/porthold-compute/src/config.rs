@@ -88,18 +88,16 @@ impl ComputeConfig {
         Self::from_settings(name, cluster.page_count, &cluster.settings)
     }
 
-    /// Returns the SSD tier of the compute `name` of `cluster`, if that has one. Without an
-    /// `ssd_cache_directory` it is in `default_directory`, or else there is none.
+    /// Returns the SSD tier of the compute `name` of `cluster`, if it has one by
+    /// [`Settings::locate_ssd_file`].
     pub fn describe_ssd(
         cluster: &ClusterConfig,
         name: &str,
         default_directory: Option<&Path>,
     ) -> Option<SsdConfig> {
         let settings = &cluster.settings;
-        let size_bytes = Some(settings.ssd_cache_size.as_u64()).filter(|&size| size > 0)?;
-        let directory = settings.ssd_cache_directory.as_deref().or(default_directory)?;
-        let mut config =
-            SsdConfig::new(directory.join(format!("{name}.ssd")), cluster.database, size_bytes);
+        let path = settings.locate_ssd_file(name, default_directory)?;
+        let mut config = SsdConfig::new(path, cluster.database, settings.ssd_cache_size.as_u64());
         config.record_memory_bytes = settings.ssd_record_memory.as_u64();
         config.daily_write_bytes = settings.ssd_daily_writes.as_u64();
         Some(config)

@@ -1,6 +1,6 @@
 //! Tunable settings and injected conditions.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -99,6 +99,13 @@ const DEFAULT_HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Settings {
+    /// Returns the file of the SSD tier of the compute `name`, if it has one. Without an
+    /// `ssd_cache_directory` it is in `default_directory`, or else there is none.
+    pub fn locate_ssd_file(&self, name: &str, default_directory: Option<&Path>) -> Option<PathBuf> {
+        let directory = self.ssd_cache_directory.as_deref().or(default_directory)?;
+        (self.ssd_cache_size.0 > 0).then(|| directory.join(format!("{name}.ssd")))
+    }
+
     /// Returns the time from `SIGTERM` to a node's exit, which a longer `handover_timeout` extends.
     pub fn compute_shutdown_timeout(&self) -> Duration {
         MIN_SHUTDOWN_TIMEOUT + self.handover_timeout.saturating_sub(DEFAULT_HANDOVER_TIMEOUT)

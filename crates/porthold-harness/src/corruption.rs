@@ -1,6 +1,6 @@
 //! The `corrupt-cache` fault: damage to what a stopped compute would restart from.
 //!
-//! It knows nothing of either file's format, except that the cache file is sparse.
+//! It knows nothing of the files' formats, except that the cache file is sparse.
 
 use std::fs::{self, File};
 use std::io;
@@ -25,7 +25,7 @@ use crate::layout::SLICE_BYTES;
 const HOT_LIST_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_DAMAGED_BLOCKS: u32 = 4096;
 
-/// Corrupts or truncates the shared memory file of the compute `node`, and its saved hot list.
+/// Corrupts or truncates the shared memory file of the compute `node`, its saved hot list and its SSD tier.
 pub async fn corrupt_cache(cluster: &Cluster, node: &NodeConfig, seed: u64) -> Result<()> {
     let (cache_path, list_path) = cluster.locate_cache_files(node)?;
     // A running compute holds this lock.
@@ -40,10 +40,17 @@ pub async fn corrupt_cache(cluster: &Cluster, node: &NodeConfig, seed: u64) -> R
     {
         fs::write(&list_path, list)?;
     }
+    let default_directory = list_path.parent().context("the hot list has no directory")?;
+    let ssd_path = cluster.config().settings.locate_ssd_file(&node.name, Some(default_directory));
     let damage_files = move || {
         let mut rng = SmallRng::seed_from_u64(seed);
         let list_file = open_file(&list_path)?.filter(|_| rng.random_ratio(2, 3));
-        cache_file.iter().chain(&list_file).try_for_each(|file| damage_file(file, &mut rng))
+        let ssd_file = ssd_path.map(|path| open_file(&path)).transpose()?.flatten();
+        cache_file
+            .iter()
+            .chain(&list_file)
+            .chain(&ssd_file)
+            .try_for_each(|file| damage_file(file, &mut rng))
     };
     Ok(tokio::task::spawn_blocking(damage_files).await??)
 }

@@ -68,7 +68,10 @@ impl PeerServer {
     pub fn new(compute: Compute, client: Arc<PeerClient>, worker_count: usize) -> Self {
         let cache = Arc::new(compute.cache().clone());
         client.set_cache(&cache);
-        let frame_count = compute.config().cache.capacity_bytes / cache.page_size() as u64;
+        // A page on the SSD is as good as a hit, and most pages in memory are there too.
+        let ssd_bytes = compute.config().ssd.as_ref().map_or(0, |ssd| ssd.size_bytes);
+        let frame_count =
+            compute.config().cache.capacity_bytes.max(ssd_bytes) / cache.page_size() as u64;
         Self {
             compute,
             client,

@@ -7,11 +7,12 @@ use porthold_cache::{CacheBuilder, CacheServices};
 use porthold_compute::Compute;
 use porthold_core::metrics::Registry;
 use porthold_core::{Epoch, LogIndex, LogService, PatchRedo, WallClock};
+use porthold_ssd::SsdTier;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 
 use crate::context::{Coverage, trace};
-use crate::copy_sources::CacheTiers;
+use crate::copy_sources::{CacheTiers, start_ssd_tier};
 use crate::counting_redo::{COUNTING_PAGE_SIZE, CountingPages, CountingRedo};
 use crate::engine::{Endpoint, Engine, replay_slowly};
 use crate::network::{Link, LinkConditions};
@@ -35,6 +36,7 @@ pub(crate) struct Node {
     pub relay_link: Arc<Link>,
     relay_port: Option<Arc<RelayPort>>,
     peer_port: Option<Arc<PeerPort>>,
+    ssd: Option<Arc<SsdTier>>,
     pub is_paused: bool,
     writer_slot: WriterSlot,
 }
@@ -79,7 +81,13 @@ impl Node {
             PeerPort::open(world, node_index, log.clone(), relay_link.clone(), crashed.clone())
         });
         let counts_records = !is_compute && !world.parameters.log_options.folds_page_changes;
-        let tiers = CacheTiers::draw(world, counts_records);
+        let mut tiers = CacheTiers::draw(world, counts_records);
+        let ssd = (world.parameters.has_ssd)
+            .then(|| start_ssd_tier(world, node_index, log.clone(), counts_records));
+        if let Some(ssd) = &ssd {
+            tiers.sources.insert(0, ssd.clone());
+            tiers.observers.push(ssd.clone());
+        }
         let engine = Arc::new(if is_compute {
             let mut config = world.parameters.draw_compute_config(context, node_index);
             config.copy_sources = tiers.sources;
@@ -147,6 +155,7 @@ impl Node {
             relay_link,
             relay_port,
             peer_port,
+            ssd,
             is_paused: false,
             writer_slot,
         }
@@ -165,6 +174,7 @@ impl Node {
         self.engine.collect_metrics(&mut metrics);
         self.relay_port.iter().for_each(|port| port.relay.collect_metrics(&mut metrics));
         self.peer_port.iter().for_each(|port| port.get_server().collect_metrics(&mut metrics));
+        self.ssd.iter().for_each(|ssd| ssd.collect_metrics(&mut metrics));
         let is_counter = |name: &str| {
             name.ends_with("_total")
                 || name.contains("source=\"faulty\"")
@@ -172,6 +182,7 @@ impl Node {
                     && !name.contains("invalid")
                     && !name.contains("old")
                 || name.contains("source=\"previous_owner\",outcome=\"used\"")
+                || name.contains("source=\"ssd\",outcome=\"used\"")
                 || name.contains("source=\"observed\",outcome=\"used\"")
         };
         for (name, value) in metrics.to_values().into_iter().filter(|(name, _)| is_counter(name)) {

@@ -33,6 +33,8 @@ pub(crate) struct Parameters {
     /// Whether the computes relay the log to each other.
     pub has_relays: bool,
     pub has_copy_sources: bool,
+    /// Whether each node has an SSD tier, whose disk outlives its processes.
+    pub has_ssd: bool,
     /// Whether some writers use the write lock.
     pub has_write_lock: bool,
     /// How far the page copies stay behind the log, besides their faults.
@@ -68,12 +70,13 @@ impl Parameters {
         let has_relays = context.draw_bool(0.25);
         let compute_count = context.draw(if has_relays { 3..=6 } else { 1..=3 }) as usize;
         let has_shared_memory = context.draw_bool(0.3);
+        let has_ssd = context.draw_bool(0.2);
         let fault_probability = context.choose(&[0.15, 0.5]);
         let mut faults = Fault::ALL.to_vec();
         faults.retain(|_| context.draw_bool(fault_probability));
-        faults.extend(has_shared_memory.then_some(Fault::Crash));
+        faults.extend((has_shared_memory || has_ssd).then_some(Fault::Crash));
         // A saved cache or a relay seldom meets another history unless the run has no other fault.
-        let only_restores = (has_shared_memory || has_relays) && context.draw_bool(0.3);
+        let only_restores = (has_shared_memory || has_ssd || has_relays) && context.draw_bool(0.3);
         if only_restores {
             faults = vec![Fault::Restore];
         }
@@ -90,6 +93,7 @@ impl Parameters {
             fill_seed: context.draw_bool(0.5).then(|| context.draw(0..=u64::MAX)),
             has_shared_memory,
             has_relays,
+            has_ssd,
             has_copy_sources: context.draw_bool(0.3),
             has_write_lock: context.draw_bool(0.25),
             page_lag: context.draw_millis(0..=context.choose(&[0, 0, 30, 200, 5000])),

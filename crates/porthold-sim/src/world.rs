@@ -9,6 +9,7 @@ use porthold_memory::{MemoryLog, MemoryPages};
 
 use crate::checker::Checker;
 use crate::context::Context;
+use crate::copy_sources::Disks;
 use crate::engine::Endpoint;
 use crate::parameters::Parameters;
 use crate::remote_pages::{COPY_COUNT, SHARD_COUNT};
@@ -29,6 +30,7 @@ pub(crate) struct World {
     /// Shared by every history.
     pub relay_ports: RelayPorts,
     pub peer_ports: PeerPorts,
+    pub disks: Arc<Disks>,
     pub checker: Mutex<Checker>,
     /// How clients reach each node, or `None` while its process is down.
     pub endpoints: Mutex<Vec<Option<Endpoint>>>,
@@ -42,6 +44,7 @@ impl World {
             shared_memory: parameters.has_shared_memory.then(|| Arc::new(SharedMemory::new())),
             relay_ports: RelayPorts::default(),
             peer_ports: PeerPorts::default(),
+            disks: Arc::default(),
             checker: Mutex::new(Checker::new(context.clone(), log.clone(), &parameters)),
             endpoints: Mutex::new(vec![None; parameters.node_count]),
             context,
@@ -64,6 +67,7 @@ impl World {
             shared_memory: self.shared_memory.clone(),
             relay_ports: self.relay_ports.clone(),
             peer_ports: self.peer_ports.clone(),
+            disks: self.disks.clone(),
             checker: Mutex::new(self.checker.lock().restore(log.clone(), lsn)),
             endpoints: Mutex::new(vec![None; self.parameters.node_count]),
             context: self.context.clone(),

@@ -23,6 +23,7 @@ const EXPECTED_EVENTS: &str = "
     pin.ok pin.too_old renew_pin.ok unpin.ok promote.ok promote.unknown
     read.ok read.overloaded read.timeout read.too_old read.without_waiting read_page.ok
     shared_memory.damaged_block shared_memory.other_database shared_memory.truncated
+    ssd.power_loss ssd.corrupt_blocks ssd.old_blocks ssd.faulty_disk
     fault.restore restore.compute_stopped restore.empty_log snapshot.diverged
     restore.late_primary restore.unreachable_log restore.marked restore.read_in_gap
     restore.relay_of_older_history restore.relay_of_newer_history

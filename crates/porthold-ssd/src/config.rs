@@ -1,6 +1,7 @@
 //! The tier's configuration.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use porthold_cache::check_memory_size;
 use porthold_core::{DatabaseId, PAGE_SIZE, Result};
@@ -28,6 +29,9 @@ pub struct SsdConfig {
     /// The longest part of the log that is replayed after a restart or a skip. After a longer one, the
     /// pages that changed in it are dropped.
     pub max_replay_bytes: u64,
+    /// How often the journal is written. A few images wait for more for 10 times as long, and the file is
+    /// synced 20 times less often.
+    pub journal_interval: Duration,
 }
 
 impl SsdConfig {
@@ -42,6 +46,7 @@ impl SsdConfig {
             daily_write_bytes: 4 << 40,
             max_queued_bytes: 16 << 20,
             max_replay_bytes: 4 << 30,
+            journal_interval: Duration::from_millis(100),
         }
     }
 

@@ -82,10 +82,10 @@ pub(crate) enum Step {
 }
 
 pub(crate) struct Inbox {
-    /// Every applied change above `gap_lsn` that the store has not taken.
+    /// Every applied change above `start_lsn`. A store that is below that must read the log.
     changes: ChangeQueue,
     max_queued_bytes: usize,
-    gap_lsn: Lsn,
+    start_lsn: Lsn,
     candidates: Vec<Candidate>,
     published_lsn: Lsn,
     lineage: Option<Lineage>,
@@ -101,7 +101,7 @@ impl Inbox {
         Self {
             changes: ChangeQueue::default(),
             max_queued_bytes: max_queued_bytes.min(u32::MAX as usize),
-            gap_lsn: Lsn(0),
+            start_lsn: Lsn(0),
             candidates: Vec::new(),
             published_lsn: Lsn(0),
             lineage: None,
@@ -127,8 +127,8 @@ impl Inbox {
                 Change::Discard { .. } => 0,
             };
             if self.changes.count_bytes() + record_bytes > self.max_queued_bytes {
-                self.open_gap(change.lsn());
-            } else if change.lsn() > self.gap_lsn {
+                self.restart_queue(change.lsn());
+            } else if change.lsn() > self.start_lsn {
                 self.changes.push_change(change);
             }
         }
@@ -153,7 +153,7 @@ impl Inbox {
         }
         self.has_diverged = false;
         self.published_lsn = lsn;
-        self.open_gap(lsn);
+        self.restart_queue(lsn);
     }
 
     pub fn set_lineage(&mut self, lineage: &Lineage) {
@@ -172,8 +172,8 @@ impl Inbox {
     }
 
     /// Leaves the changes through `lsn` to be read from the log.
-    fn open_gap(&mut self, lsn: Lsn) {
-        self.gap_lsn = lsn;
+    fn restart_queue(&mut self, lsn: Lsn) {
+        self.start_lsn = lsn;
         self.changes = ChangeQueue::default();
         self.candidates.clear();
         self.is_current = false;
@@ -186,7 +186,8 @@ impl Inbox {
             return Step::Clear;
         }
         // At LSN 0 the log's end is not known yet.
-        if self.has_diverged || self.published_lsn == Lsn(0) || self.published_lsn < self.gap_lsn {
+        if self.has_diverged || self.published_lsn == Lsn(0) || self.published_lsn < self.start_lsn
+        {
             return Step::Wait;
         }
         let Some(lineage) = &self.lineage else { return Step::Wait };
@@ -197,9 +198,9 @@ impl Inbox {
             self.is_current = false;
             return Step::Clear;
         }
-        if store_position.lsn < self.gap_lsn {
-            // A lineage that starts above the gap has no position for it.
-            let position = lineage.locate(self.gap_lsn).unwrap_or(position);
+        if store_position.lsn < self.start_lsn {
+            // A lineage that starts above `start_lsn` has no position for it.
+            let position = lineage.locate(self.start_lsn).unwrap_or(position);
             return Step::CatchUp { position, lineage: lineage.clone() };
         }
         self.is_current = true;
@@ -207,6 +208,7 @@ impl Inbox {
             return Step::Wait;
         }
         let changes = self.changes.split_through(position.lsn);
+        self.start_lsn = position.lsn;
         Step::Advance { candidates: std::mem::take(&mut self.candidates), changes, position }
     }
 }

@@ -19,6 +19,7 @@ mod config;
 mod disk;
 mod file;
 mod format;
+mod fuzz;
 mod inbox;
 mod journal;
 mod layout;
@@ -31,6 +32,8 @@ mod tier;
 
 pub use config::SsdConfig;
 pub use disk::Disk;
+#[doc(hidden)]
+pub use fuzz::fuzz_file_parsers;
 #[doc(hidden)]
 pub use memory_disk::{DiskFaults, MemoryDisk};
 pub use tier::{SSD_SOURCE_NAME, SsdTier};

@@ -2,6 +2,7 @@
 
 mod faulty;
 mod observed;
+mod ssd;
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use porthold_cache::{CacheObserver, CopySource};
 
 use self::faulty::FaultyCopies;
 use self::observed::ObservedCopies;
+pub(crate) use self::ssd::{Disks, start_ssd_tier};
 use crate::world::World;
 
 #[derive(Default)]

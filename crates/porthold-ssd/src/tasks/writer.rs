@@ -21,12 +21,12 @@ const MAX_BYTES_PER_SECOND: f64 = (256 << 20) as f64;
 /// The time's worth of writes that may start at once. Timers are no finer.
 const BURST_DURATION: Duration = Duration::from_millis(4);
 const MAX_SPILL_COUNT: usize = 8;
-/// How long a few images wait for more.
-const PARTIAL_WRITE_DELAY: Duration = Duration::from_secs(1);
+/// The journal intervals for which a few images wait for more, and between two syncs.
+const PARTIAL_WRITE_INTERVAL_COUNT: u32 = 10;
+const SYNC_INTERVAL_COUNT: u32 = 20;
 /// How long no page is admitted after a write failed.
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
-const JOURNAL_INTERVAL: Duration = Duration::from_millis(100);
-const SYNC_INTERVAL: Duration = Duration::from_secs(2);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct WriteState {
@@ -83,14 +83,15 @@ async fn write_now(context: &Context, write: DiskWrite) -> bool {
 }
 
 pub(super) async fn write_images(context: Arc<Context>) {
+    let partial_write_delay = context.shared.config.journal_interval * PARTIAL_WRITE_INTERVAL_COUNT;
     let mut written_at = Instant::now();
     loop {
         let allows_partial =
-            context.write_state.lock().is_flushing || written_at.elapsed() >= PARTIAL_WRITE_DELAY;
+            context.write_state.lock().is_flushing || written_at.elapsed() >= partial_write_delay;
         let plan = context.lock_store().plan_image_write(allows_partial);
         let Some((id, write)) = plan else {
             if context.lock_store().has_unwritten_images() {
-                _ = timeout(PARTIAL_WRITE_DELAY, context.has_writes.notified()).await;
+                _ = timeout(partial_write_delay, context.has_writes.notified()).await;
             } else {
                 context.has_writes.notified().await;
                 written_at = Instant::now();
@@ -138,10 +139,11 @@ pub(super) async fn write_journal(
     context: Arc<Context>,
     mut flushes: mpsc::Receiver<oneshot::Sender<()>>,
 ) {
+    let interval = context.shared.config.journal_interval;
     let mut saved_start = None;
     let mut synced_at = Instant::now();
     loop {
-        let flush = match timeout(JOURNAL_INTERVAL, flushes.recv()).await {
+        let flush = match timeout(interval, flushes.recv()).await {
             Ok(None) => return,
             Ok(flush) => flush,
             Err(_) => None,
@@ -150,7 +152,7 @@ pub(super) async fn write_journal(
             wait_for_other_writes(&context).await;
             context.lock_store().update_journal_start();
         }
-        let should_sync = flush.is_some() || synced_at.elapsed() >= SYNC_INTERVAL;
+        let should_sync = flush.is_some() || synced_at.elapsed() >= interval * SYNC_INTERVAL_COUNT;
         let start = {
             let mut store = context.lock_store();
             store.budget.refill_tokens(Instant::now());
@@ -182,7 +184,7 @@ pub(super) async fn write_journal(
 /// Waits until the follower has taken the cache's last events, and their images are written.
 async fn wait_for_other_writes(context: &Context) {
     context.write_state.lock().is_flushing = true;
-    let deadline = Instant::now() + PARTIAL_WRITE_DELAY;
+    let deadline = Instant::now() + FLUSH_TIMEOUT;
     loop {
         context.has_writes.notify_waiters();
         sleep(FLUSH_POLL_INTERVAL).await;

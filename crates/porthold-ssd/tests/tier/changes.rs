@@ -1,5 +1,7 @@
 //! Pages that change while they are on the SSD.
 
+use std::time::Duration;
+
 use porthold_core::{PAGE_SIZE, Priority};
 
 use crate::fixture::{Machine, wait_until_idle};
@@ -108,4 +110,24 @@ async fn clearing_the_cache_wipes_the_tier_and_its_file() {
     wait_until_idle().await;
     drop(process);
     assert_eq!(machine.start_idle_process().await.count_fetches(0..100).await, 90);
+}
+
+#[tokio::test(start_paused = true)]
+async fn image_of_an_old_snapshot_that_is_loaded_right_after_a_wipe_is_not_taken_for_current() {
+    let machine = Machine::new(16 << 20);
+    let mut process = machine.start_idle_process().await;
+    let old_lsn = machine.change_pages([0]);
+    machine.change_pages([0]);
+    process.replay_log();
+    wait_until_idle().await;
+
+    // The follower pauses after a batch, so it sees the wipe and the image together.
+    machine.change_pages([1]);
+    process.replay_log();
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    process.writer.cache().clear();
+    process.check_page(0, old_lsn, Priority::Demand).await;
+    wait_until_idle().await;
+
+    assert_eq!(process.count_fetches([0]).await, 1);
 }

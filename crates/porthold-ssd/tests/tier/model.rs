@@ -66,7 +66,7 @@ async fn run_seed(seed: u64, totals: &mut BTreeMap<&str, u64>) {
         machine.disk.set_faults(draw_faults(random));
         let mut process = machine.start_process();
         for _ in 0..random.random_range(0..150) {
-            match random.random_range(0..100) {
+            match random.random_range(0..101) {
                 0..40 => {
                     let change_count = random.random_range(1..12);
                     lsns.push(machine.change_pages(
@@ -93,7 +93,8 @@ async fn run_seed(seed: u64, totals: &mut BTreeMap<&str, u64>) {
                     lsns.push(machine.log.commit_discard(random.random_range(0..page_count), 3));
                     process.replay_log();
                 }
-                97 => machine.disk.set_faults(draw_faults(random)),
+                97 => process.writer.cache().clear(),
+                98 => machine.disk.set_faults(draw_faults(random)),
                 _ => damage_disk(&machine.disk, random),
             }
         }
