@@ -36,4 +36,4 @@ Each row is one or two runs of a release build, on a busy machine.
 
 ## Leads, from the source
 
-- A call's timeout now runs in its node's task. If a client is used from a second runtime while its own is not driven, a read waits for that runtime instead of timing out.
+- A call's timeout now runs in its node's task. If a client is used from a second runtime while its own is not driven, a read waits for that runtime instead of timing out. [Fixed](../bugs/clients/call-from-another-runtime-outlasts-timeout.md).

@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -10,7 +10,7 @@ use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::RespBuffer;
 use porthold_routing::ErrorClass;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use super::link::REPLY_GRACE;
 use super::pacing::TARGET_BATCH_REQUESTS;
@@ -309,7 +309,9 @@ impl<'a> Reservation<'a> {
         node.requests.insert(tag, request);
         drop(guard);
         link_waker.into_iter().for_each(std::task::Waker::wake);
-        PendingResponse { shared, node_index, tag: Some(tag) }
+        let timer =
+            shared.is_called_from_other_runtime().then(|| Box::pin(sleep_until(expires_at)));
+        PendingResponse { shared, node_index, tag: Some(tag), timer }
     }
 }
 
@@ -339,6 +341,9 @@ pub(super) struct PendingResponse<'a> {
     node_index: usize,
     /// `None` once resolved.
     tag: Option<u64>,
+    /// Set for a caller on another runtime. The node's task enforces the expiry only while the
+    /// client's own runtime is driven.
+    timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl PendingResponse<'_> {
@@ -369,7 +374,15 @@ impl Future for PendingResponse<'_> {
 
     #[inline]
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Response> {
-        self.take_response(Some(context)).map_or(Poll::Pending, Poll::Ready)
+        if let Some(response) = self.take_response(Some(context)) {
+            return Poll::Ready(response);
+        }
+        let Some(timer) = &mut self.timer else { return Poll::Pending };
+        ready!(timer.poll_unpin(context));
+        Poll::Ready(self.take_response(None).unwrap_or_else(|| {
+            let state = self.shared.state.lock();
+            Response::Lost(describe_no_reply(&state.nodes[self.node_index].identity.name))
+        }))
     }
 }
 

@@ -109,7 +109,7 @@ pub struct ClientStatistics {
 ///
 /// It is `Send` and `Sync`, and clones share its connections, which close when the last clone is
 /// dropped. It is fastest with one instance for each thread, on a current-thread runtime. Its tasks
-/// run on the Tokio runtime that created it.
+/// run on the Tokio runtime that created it. While that is not driven, calls from another time out.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,

@@ -147,6 +147,12 @@ impl Shared {
         self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
     }
 
+    /// Returns whether the caller is on a runtime other than that of the client's tasks.
+    #[inline]
+    pub fn is_called_from_other_runtime(&self) -> bool {
+        Handle::try_current().is_ok_and(|runtime| runtime.id() != self.runtime.id())
+    }
+
     /// Starts to connect to a new node, and returns its index.
     pub fn add_node(
         self: &Arc<Self>,

@@ -5,8 +5,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use porthold_client::{Client, Deadline, Error, Lsn, PageId, Pages, Session, Slice};
 use tokio::join;
+use tokio::runtime::Builder;
+use tokio::time::timeout;
 
-use crate::mock::{MockCluster, SLICES, wait_until};
+use crate::mock::{MockCluster, SLICES, TEST_TIMEOUT, wait_until};
 
 async fn read_once(client: &Client) -> Result<Pages, Error> {
     client.start_query(&Session::default()).read(SLICES).await
@@ -139,6 +141,21 @@ async fn a_reply_after_a_timeout_or_a_cancellation_reaches_no_other_call() {
     });
     assert_eq!((result.unwrap().get_slice(0).bytes, session.get_token()), (&b"a"[..], Lsn(0)));
     assert_eq!(client.get_statistics().discarded_reply_count, 2);
+}
+
+#[test]
+fn a_read_from_another_runtime_times_out_while_that_of_the_client_is_idle() {
+    let create_runtime = || Builder::new_current_thread().enable_all().build().unwrap();
+    let own_runtime = create_runtime();
+    let cluster = own_runtime.block_on(MockCluster::start(1));
+    let client = own_runtime.block_on(cluster.connect_client());
+    let result = create_runtime().block_on(async {
+        let session = Session::default();
+        let mut query = client.start_query(&session);
+        query.set_deadline(Deadline::now() + Duration::from_millis(100));
+        timeout(TEST_TIMEOUT, query.read(SLICES)).await.expect("the read has a deadline")
+    });
+    assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
 }
 
 #[tokio::test]

@@ -100,6 +100,30 @@ fn hides_and_avoids_a_server_that_refuses_or_sends_invalid_replies() {
     }
 }
 
+/// The first server's copy is damaged, and the second is down until `reconnect_seconds`.
+fn simulate_corruption_during_outage(reconnect_seconds: f64) -> History {
+    simulate(&[Load::new(Demand, 2000.0)], 2, 1.0, |server, time| match server {
+        0 => Conditions { reply: Err(Error::Corrupt("block".into())), ..HEALTHY },
+        _ => Conditions { is_down: time < reconnect_seconds, ..HEALTHY },
+    })
+}
+
+#[test]
+fn read_of_a_damaged_copy_waits_for_the_other_to_reconnect() {
+    let history = simulate_corruption_during_outage(0.5);
+    assert_eq!(history.count_failures(0.0), 0);
+    assert!(
+        history.outcomes.iter().all(|it| it.end_seconds < it.read.start_seconds.max(0.5) + 0.2)
+    );
+}
+
+#[test]
+fn read_of_a_damaged_copy_reports_the_damage_if_the_other_stays_down() {
+    let history = simulate_corruption_during_outage(f64::INFINITY);
+    assert!(history.outcomes.iter().all(|it| matches!(it.result, Err(Error::Corrupt(_)))));
+    assert_within!(history.attempts.len() as f64 / history.outcomes.len() as f64, ..12.0);
+}
+
 #[test]
 fn resumed_server_delays_no_request_while_it_catches_up() {
     for need_age_seconds in [[0.01; 2], [0.01, 100.0]] {
