@@ -3,6 +3,7 @@
 mod cached_file;
 mod capacity;
 mod fair_queue;
+mod placement;
 mod scheduler;
 mod server;
 mod session;

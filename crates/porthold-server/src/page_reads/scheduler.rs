@@ -58,6 +58,10 @@ pub(super) struct Worker {
 }
 
 impl Worker {
+    pub fn new(shared: &Shared) -> Self {
+        Self { queue: shared.limited_queue.clone().unwrap_or_default(), has_jobs: Notify::new() }
+    }
+
     pub fn push_job(&self, job: Job) {
         job.join_queue(&mut self.queue.lock().0);
         self.has_jobs.notify_one();

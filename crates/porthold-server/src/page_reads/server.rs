@@ -1,6 +1,5 @@
 //! A node's server of per-page reads: what its sessions and workers share.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -8,14 +7,14 @@ use parking_lot::Mutex;
 use porthold_config::DelayRange;
 use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseIdentity, Error, Lsn, Shard};
-use porthold_net::{Delay, FramedService, FramedServiceId, Workers};
+use porthold_net::{Delay, FramedService, FramedServiceId};
 use porthold_protocol::page_reads::{Progress, ReadRequest};
-use tokio::sync::{Notify, Semaphore, watch};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::{Semaphore, watch};
 
 use super::ReadHandler;
 use super::capacity::Capacity;
-use super::scheduler::{ProcessorQueue, StorageQueue, Worker};
+use super::placement::{Placement, WorkerSet};
+use super::scheduler::{ProcessorQueue, StorageQueue};
 use super::session::Session;
 
 /// The requests of all clients that may wait for an LSN.
@@ -32,7 +31,7 @@ pub(super) struct Shared {
     pub progress: watch::Sender<Option<Progress>>,
     pub delay: Delay,
     pub storage: Mutex<StorageQueue>,
-    limited_queue: Option<Arc<ProcessorQueue>>,
+    pub limited_queue: Option<Arc<ProcessorQueue>>,
     pub waiter_permits: Arc<Semaphore>,
     pub session_count: AtomicU64,
     pub counters: Counters,
@@ -94,25 +93,18 @@ impl ReadServer {
         self.0.progress.send_replace(progress);
     }
 
-    /// Returns the service for the node's port. Its tasks end when its last clone is dropped.
+    /// Returns the service for the node's port. Its tasks end with its last clone and connection.
     pub fn create_service(&self) -> FramedService {
         self.create_shard_service(None)
     }
 
     /// As [`Self::create_service`], for a node that tells its clients that it has only `shard`.
     pub fn create_shard_service(&self, shard: Option<Shard>) -> FramedService {
-        let (shared, workers) = (self.0.clone(), Mutex::new(BTreeMap::new()));
+        let shared = self.0.clone();
+        let workers = Arc::new(WorkerSet::default());
         let handler = move |connection| {
-            let start_worker = || {
-                let queue = shared.limited_queue.clone().unwrap_or_default();
-                let worker = Arc::new(Worker { queue, has_jobs: Notify::new() });
-                let task = tokio::spawn(worker.clone().serve_jobs(shared.clone()));
-                (worker, AbortOnDropHandle::new(task))
-            };
-            let mut workers = workers.lock();
-            let (worker, _) =
-                workers.entry(Workers::get_current_index()).or_insert_with(start_worker);
-            Box::pin(Session::new(shared.clone(), worker.clone(), shard, connection).run()) as _
+            let placement = Placement::new(workers.clone(), &shared);
+            Box::pin(Session::new(shared.clone(), placement, shard, connection).run()) as _
         };
         FramedService {
             id: FramedServiceId::PageReads,

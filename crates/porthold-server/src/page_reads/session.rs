@@ -3,7 +3,6 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -23,8 +22,10 @@ use porthold_protocol::page_reads::{
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tokio_stream::wrappers::WatchStream;
+use tokio_util::task::AbortOnDropHandle;
 
-use super::scheduler::{Job, Worker};
+use super::placement::Placement;
+use super::scheduler::Job;
 use super::server::Counter;
 use super::server::Shared;
 
@@ -42,7 +43,9 @@ const ACTIVE_INTERVALS: u32 = 100;
 
 pub(super) struct Session {
     shared: Arc<Shared>,
-    worker: Arc<Worker>,
+    placement: Placement,
+    /// The requests since the last heartbeat interval.
+    request_count: usize,
     shard: Option<Shard>,
     connection: FramedConnection,
     client: u64,
@@ -75,21 +78,26 @@ fn measure_reply(reply: &ReplyMessage) -> usize {
     size_of_val(reply) + reply.outcome.as_ref().map_or(0, |reply| reply.bytes.len())
 }
 
+fn create_ticks() -> Interval {
+    let mut ticks = tokio::time::interval(HEARTBEAT_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}
+
 impl Session {
     pub fn new(
         shared: Arc<Shared>,
-        worker: Arc<Worker>,
+        placement: Placement,
         shard: Option<Shard>,
         mut connection: FramedConnection,
     ) -> Self {
         connection.codec_mut().max_body_bytes = MAX_REQUEST_FRAME_BYTES;
         // Without it, congestion is only noticed later.
         connection.get_ref().limit_unsent_bytes(2 * FULL_FRAME_BYTES as u32).ok();
-        let mut ticks = tokio::time::interval(HEARTBEAT_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (reply_sender, finished) = mpsc::unbounded_channel();
         Self {
-            worker,
+            placement,
+            request_count: 0,
             shard,
             connection,
             client: shared.session_count.fetch_add(1, Relaxed),
@@ -106,7 +114,7 @@ impl Session {
             timer: LazyTimer::default(),
             sent_at: Instant::now(),
             sent_progress: None,
-            ticks,
+            ticks: create_ticks(),
             unsent_ticks: 0,
             unheard_ticks: 0,
             idle_ticks: 0,
@@ -116,11 +124,28 @@ impl Session {
     }
 
     pub async fn run(mut self) {
-        let Err(error) = poll_fn(|context| self.poll_connection(context)).await;
-        tracing::debug!(%error, "a read connection ended");
+        let mut result = poll_fn(|context| self.poll_connection(context)).await.map(|()| self);
+        while let Ok(session) = result {
+            let task = session.placement.runtime.clone().spawn(session.continue_after_move());
+            let Ok(next_result) = AbortOnDropHandle::new(task).await else { return };
+            result = next_result;
+        }
+        tracing::debug!(error = ?result.err(), "a read connection ended");
     }
 
-    fn poll_connection(&mut self, context: &mut Context<'_>) -> Poll<Result<Infallible>> {
+    /// Serves the connection on the calling thread's runtime, until it must move again.
+    async fn continue_after_move(mut self) -> Result<Self> {
+        // With no descriptor to spare, the old runtime continues to deliver the socket's events.
+        self.connection.get_mut().move_to_current_runtime().ok();
+        self.timer = LazyTimer::default();
+        self.ticks = create_ticks();
+        self.ticks.reset();
+        poll_fn(|context| self.poll_connection(context)).await?;
+        Ok(self)
+    }
+
+    /// Resolves once the connection has failed, or its `placement` names another worker.
+    fn poll_connection(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
         while self.unanswered_count < MAX_BACKLOG
             && let Poll::Ready(frame) = self.connection.poll_next_unpin(context)
         {
@@ -132,6 +157,9 @@ impl Session {
         self.release_waiters(context);
         while self.ticks.poll_tick(context).is_ready() {
             self.handle_tick()?;
+            if self.placement.record_interval(std::mem::take(&mut self.request_count)) {
+                return Poll::Ready(Ok(()));
+            }
         }
         while let Poll::Ready(Some(reply)) = self.finished.poll_recv(context) {
             // Refusals skip the injected delay, which stands for the time to read a page.
@@ -159,6 +187,7 @@ impl Session {
         while !frame.is_empty() {
             let (id, request) = ReadRequest::decode(&mut frame, now)?;
             (self.unanswered_count, self.idle_ticks) = (self.unanswered_count + 1, 0);
+            self.request_count += 1;
             self.start_read(id, request, progress);
         }
         Ok(())
@@ -171,7 +200,7 @@ impl Session {
             None => self.shared.report_unavailable(),
             Some(progress) if request.need_lsn <= progress.applied_lsn => {
                 let (client, replies) = (self.client, self.reply_sender.clone());
-                return self.worker.push_job(Job { id, request, client, replies });
+                return self.placement.worker.push_job(Job { id, request, client, replies });
             }
             Some(_) => {
                 if self.waiters.len() < MAX_CLIENT_WAITERS
