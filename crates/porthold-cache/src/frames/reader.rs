@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Acquire;
 
 use porthold_core::{Lsn, PageId};
 
-use super::header::{FrameHeader, FrameId, Version, load_link};
+use super::header::{FrameHeader, FrameId, load_link};
 use super::table::FrameTable;
 use crate::sync::fence;
 
@@ -55,10 +55,10 @@ pub(crate) struct FrameReader<'a, R: UsageRecorder> {
 }
 
 /// What a frame's header held during a copy that no write overlapped.
-struct HeaderCopy {
+struct HeaderCopy<V> {
     /// Whether the frame is current, and holds the requested page.
     is_current: bool,
-    version: Version,
+    version: V,
 }
 
 impl FrameTable {
@@ -91,32 +91,35 @@ impl<'a, R: UsageRecorder> FrameReader<'a, R> {
         // accesses of consecutive reads: the newest version, in the first frame of its chain.
         let frame = load_link(self.table.get_bucket(page))?;
         let header = self.table.get_header(frame);
-        match self.copy_newest(frame, header, page, offset, output) {
-            Some(HeaderCopy { is_current: true, version }) if version.page_lsn <= lsn => {
+        let load_page_lsn = || Lsn(header.page_lsn.get());
+        match self.copy_newest(frame, header, page, offset, output, load_page_lsn) {
+            Some(HeaderCopy { is_current: true, version: page_lsn }) if page_lsn <= lsn => {
                 self.recorder.record_read(self.table, frame, header);
-                Some(version.page_lsn)
+                Some(page_lsn)
             }
             _ => self.read_any_version(page, lsn, offset, output),
         }
     }
 
-    /// Copies a slice of `frame`, which has `header`. Returns `None` if a write interfered.
+    /// Copies a slice of `frame`, which has `header`, and what `load_version` reads of that. Returns
+    /// `None` if a write interfered.
     #[inline(always)]
-    fn copy_newest(
+    fn copy_newest<V>(
         self,
         frame: FrameId,
         header: &FrameHeader,
         page: PageId,
         offset: usize,
         output: &mut [u8],
-    ) -> Option<HeaderCopy> {
+        load_version: impl FnOnce() -> V,
+    ) -> Option<HeaderCopy<V>> {
         let table = self.table;
         let sequence = header.sequence.get();
         fence(Acquire);
         table.images.copy_optimistically(table.get_image_offset(frame) + offset, output);
         let is_current =
             (header.page.get() == page.0) & (header.state.get() == table.get_generation());
-        let version = header.load_version();
+        let version = load_version();
         fence(Acquire);
         let is_intact =
             (header.sequence.get() == sequence & !1) & self.recorder.is_owner_unchanged(table);
@@ -138,7 +141,9 @@ impl<'a, R: UsageRecorder> FrameReader<'a, R> {
         let frame = self.table.find_frame(page)?;
         let header = self.table.get_header(frame);
         for _ in 0..MAX_READ_ATTEMPTS {
-            let Some(copy) = self.copy_newest(frame, header, page, offset, output) else {
+            let load_version = || header.load_version();
+            let Some(copy) = self.copy_newest(frame, header, page, offset, output, load_version)
+            else {
                 std::hint::spin_loop();
                 continue;
             };
