@@ -7,7 +7,8 @@
 //   PORTHOLD_INVALID. The pointers of one call must not overlap, and none is kept after the call.
 // - A reader or a commit may be used by one thread at a time. After fork, both processes may go on
 //   using a reader. The child has none of the parent's requests, and must not close its descriptors.
-// - The library starts no thread, raises no signal, installs no handler and prints nothing.
+// - The library starts no thread, raises no signal and prints nothing. Attaching installs a handler of
+//   SIGBUS, which passes any fault outside the cache to the previous handler.
 
 #ifndef PORTHOLD_H
 #define PORTHOLD_H

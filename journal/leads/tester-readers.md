@@ -21,7 +21,7 @@ Tested `porthold-local`, `libporthold`, `AttachedCache` and the node's `local_re
 | 4 | With two unfinished requests of one commit, finishing the first replaced the record of open attempts with its own. It returned `READONLY` although the second had committed | Fixed by 838de88e |
 | | At LSN 0, as after `up --no-primary`, every request failed: the position had no epoch | Fixed by 838de88e |
 | | A deleted cache stayed allocated while an idle reader mapped it, such as the parent of a forking engine | Fixed by 1a28f29f, which punches a hole first |
-| 7 | `SIGBUS` in a copy from a freed frame, if `/dev/shm` is full | Open: `stopped_reader_gets_sigbus` |
+| 7 | `SIGBUS` in a copy from a freed frame, if `/dev/shm` is full | [Fixed](../bugs/cache/stopped-reader-gets-sigbus.md) by a handler |
 | 7 | A reader can lock the cache's file | Fixed by a lock file: `reader_locks_cache_file` |
 
 **`SIGBUS`.** A read fault on a hole of tmpfs allocates a page, so the fault fails when there is no space. A grace period before the hole is punched protects only

@@ -15,6 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::cache::Cache;
 use crate::frames::{ControlBlock, FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder};
+use crate::memory::FaultGuard;
 use crate::pool::map_reader_files;
 use crate::read_options::Slice;
 
@@ -65,7 +66,9 @@ impl Cache {
 /// meanwhile. A forked child may use its parent's, and clones share one mapping.
 #[derive(Clone)]
 pub struct AttachedCache {
-    pub(crate) table: Arc<FrameTable>,
+    /// Declared before `table`, which must outlive it.
+    fault_guard: Arc<FaultGuard>,
+    table: Arc<FrameTable>,
 }
 
 /// Records reads as hints, since the frames' headers are read-only.
@@ -90,13 +93,28 @@ fn has_owner_exited(control: &ControlBlock) -> bool {
 }
 
 impl AttachedCache {
-    /// Maps the result of [`Cache::share_descriptors`].
+    /// Maps the result of [`Cache::share_descriptors`]. The first call installs a handler of `SIGBUS`, which
+    /// passes any signal that is not of such a mapping to the previous one.
     ///
     /// # Errors
     ///
     /// If the cache is of a build with another layout, or the address space is exhausted.
     pub fn map(descriptors: Vec<OwnedFd>) -> io::Result<Self> {
-        Ok(Self { table: Arc::new(map_reader_files(descriptors)?) })
+        Ok(Self::from_table(Arc::new(map_reader_files(descriptors)?)))
+    }
+
+    #[allow(unsafe_code)]
+    pub(crate) fn from_table(table: Arc<FrameTable>) -> Self {
+        // The headers become zeros first, so a copy of a zeroed image fails its sequence check.
+        // SAFETY: each clone drops the guard before the table, whose frames it only copies.
+        let fault_guard = Arc::new(unsafe { FaultGuard::new([&table.headers, &table.images]) });
+        Self { fault_guard, table }
+    }
+
+    /// Returns whether the kernel has refused a read of the cache's file, as it does for a freed frame
+    /// while the file system is full. Every read then misses, until the caller maps the cache again.
+    pub fn has_faulted(&self) -> bool {
+        self.fault_guard.has_faulted()
     }
 
     /// Returns whether both map one cache.
@@ -164,7 +182,7 @@ impl AttachedCache {
         let table = &*self.table;
         let is_inside_page =
             offset.checked_add(output.len()).is_some_and(|end| end <= table.page_size());
-        // Touching the file of a dead owner could raise `SIGBUS`.
+        // Touching the file of a dead owner could allocate its holes.
         if !is_inside_page || !self.is_readable(lsn) || self.has_owner_exited() {
             return None;
         }

@@ -147,6 +147,13 @@ impl Channel {
         if command.has_effect() && self.requests.is_empty() {
             self.receive_messages();
         }
+        // A new connection maps the cache again, and repeats the requests that have no effect.
+        if self.view.has_faulted()
+            && self.link.as_ref().is_some_and(Link::is_open)
+            && !self.requests.values().any(|request| request.command.has_effect())
+        {
+            self.close_link(describe_loss("a read of the cache's file has faulted"));
+        }
         if let Some(error) = &self.divergence {
             return Err(error.clone());
         }

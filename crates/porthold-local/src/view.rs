@@ -31,11 +31,17 @@ impl View {
         let cache = AttachedCache::map(descriptors)
             .map_err(|error| Error::Invalid(format!("cannot map the node's cache: {error}")))?;
         // The old mapping has its page tables, and clones share it.
-        if !self.cache.as_ref().is_some_and(|old_cache| old_cache.is_same_cache(&cache)) {
+        let is_same = self.cache.as_ref().is_some_and(|old_cache| old_cache.is_same_cache(&cache));
+        if !is_same || self.has_faulted() {
             self.cache = Some(cache);
             self.published_lsn = Lsn(0);
         }
         Ok(())
+    }
+
+    /// Returns whether every read misses until the next handshake.
+    pub fn has_faulted(&self) -> bool {
+        self.cache.as_ref().is_some_and(AttachedCache::has_faulted)
     }
 
     pub fn detach_cache(&mut self) {

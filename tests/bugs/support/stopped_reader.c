@@ -1,5 +1,6 @@
 // Usage: stopped_reader CLUSTER PAGE_COUNT
 // Caches PAGE_COUNT pages of the primary, and stops itself in the middle of copying the last one.
+// Afterwards, that page must become a hit again.
 #define _GNU_SOURCE
 #include <err.h>
 #include <porthold.h>
@@ -34,4 +35,10 @@ int main(int argument_count, char **arguments) {
     signal(SIGSEGV, stop_in_copy);
     mprotect(output, PORTHOLD_PAGE_SIZE, PROT_NONE);
     check_status(porthold_read_page(reader, snapshot, page, 0, output, PORTHOLD_PAGE_SIZE, NULL));
+    porthold_statistics before;
+    porthold_statistics after;
+    check_status(porthold_get_statistics(reader, &before));
+    check_status(porthold_read_page(reader, snapshot, page, 0, output, PORTHOLD_PAGE_SIZE, NULL));
+    check_status(porthold_get_statistics(reader, &after));
+    if (after.hit_count == before.hit_count) errx(1, "the read after the fault missed");
 }

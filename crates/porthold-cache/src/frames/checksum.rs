@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::header::FrameHeader;
 use super::state::get_generation;
+use crate::memory::Region;
 
 /// The smallest page size.
 const BLOCK_BYTES: usize = 64;
@@ -59,43 +60,95 @@ pub(super) fn hash_image(image: &[u8]) -> u64 {
     crc64_nvme(image)
 }
 
+/// Stores `image` at `offset` of `images`, and returns its [`hash_image`].
+///
+/// # Safety
+///
+/// As [`Region::store_bypassing_cache`].
+#[allow(unsafe_code)]
+pub(super) unsafe fn store_and_hash_image(images: &Region, offset: usize, image: &[u8]) -> u64 {
+    // SAFETY: the range is in bounds, and the caller excludes other writers and references.
+    unsafe {
+        // The model checkers of unit tests see only the stores of `Region`.
+        #[cfg(all(not(test), target_arch = "x86_64"))]
+        if let Some(crc) = avx2::try_store_and_hash(images.get_pointer(offset, image.len()), image)
+        {
+            return crc;
+        }
+        images.store_bypassing_cache(offset, image);
+    }
+    hash_image(image)
+}
+
 /// `crc-fast` multiplies 128 or 512 bits at a time. Zen 3 has only 256, at twice the rate of 128.
 #[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
 mod avx2 {
     use std::arch::x86_64::{
         __m256i, _mm256_clmulepi64_epi128, _mm256_set_epi64x, _mm256_xor_si256,
     };
 
     use super::{ONE, crc64_nvme, multiply_by_power};
+    use crate::memory::store_vectors_bypassing_cache;
 
     const CHUNK_BYTES: usize = size_of::<[__m256i; 4]>();
     /// They move the halves of a 128-bit lane forward by one chunk. The instruction adds a factor x.
     const LOW_FACTOR: i64 = multiply_by_power(ONE, 8 * CHUNK_BYTES + 63) as i64;
     const HIGH_FACTOR: i64 = multiply_by_power(ONE, 8 * CHUNK_BYTES - 1) as i64;
 
+    type Chunk = [u8; CHUNK_BYTES];
+
     /// Returns `None` if the processor lacks the instructions, or `image` is not whole chunks.
-    #[allow(unsafe_code)]
-    pub(super) fn try_hash_image(image: &[u8]) -> Option<u64> {
+    fn split_chunks(image: &[u8]) -> Option<(&Chunk, &[Chunk])> {
         let ([first, rest @ ..], []) = image.as_chunks() else { return None };
-        if !is_x86_feature_detected!("avx2") || !is_x86_feature_detected!("vpclmulqdq") {
-            return None;
-        }
-        // SAFETY: the processor has both features.
-        let remainder = unsafe { fold_chunks(first, rest) };
+        let is_supported =
+            is_x86_feature_detected!("avx2") && is_x86_feature_detected!("vpclmulqdq");
+        is_supported.then_some((first, rest))
+    }
+
+    pub(super) fn try_hash_image(image: &[u8]) -> Option<u64> {
+        let (first, rest) = split_chunks(image)?;
+        // SAFETY: the processor has both features, and nothing is stored.
+        let remainder = unsafe { fold_chunks(first, rest, None) };
         Some(crc64_nvme(bytemuck::bytes_of(&remainder)))
     }
 
-    /// Returns one chunk with the same CRC as all of them.
+    /// Copies `image` to `target` and hashes it in one pass, so that the multiplications run while the
+    /// stores wait for memory. With `None` it has stored nothing.
+    ///
+    /// # Safety
+    ///
+    /// As [`Region::store_bypassing_cache`](super::Region::store_bypassing_cache).
+    pub(super) unsafe fn try_store_and_hash(target: *mut u8, image: &[u8]) -> Option<u64> {
+        let target = Some(target.cast::<[__m256i; 4]>()).filter(|target| target.is_aligned())?;
+        let (first, rest) = split_chunks(image)?;
+        // SAFETY: the processor has both features, and `target` is aligned and has room for `image`.
+        let remainder = unsafe { fold_chunks(first, rest, Some(target)) };
+        Some(crc64_nvme(bytemuck::bytes_of(&remainder)))
+    }
+
+    /// Returns one chunk with the same CRC as all of them, and copies them to any `target`.
     #[target_feature(enable = "avx2,vpclmulqdq")]
-    fn fold_chunks(first: &[u8; CHUNK_BYTES], rest: &[[u8; CHUNK_BYTES]]) -> [__m256i; 4] {
+    unsafe fn fold_chunks(
+        first: &Chunk,
+        rest: &[Chunk],
+        target: Option<*mut [__m256i; 4]>,
+    ) -> [__m256i; 4] {
+        let load_chunk = |index: usize, chunk: &Chunk| {
+            let values: [__m256i; 4] = bytemuck::pod_read_unaligned(chunk);
+            if let Some(target) = target {
+                // SAFETY: the caller guarantees that `target` is aligned and has room for every chunk.
+                unsafe { store_vectors_bypassing_cache(target.add(index), values) };
+            }
+            values
+        };
         let factors = _mm256_set_epi64x(HIGH_FACTOR, LOW_FACTOR, HIGH_FACTOR, LOW_FACTOR);
         // The CRC inverts the first 64 bits of its input.
         let inversion = _mm256_set_epi64x(0, 0, 0, -1);
-        let mut sums: [__m256i; 4] = bytemuck::pod_read_unaligned(first);
+        let mut sums = load_chunk(0, first);
         sums[0] = _mm256_xor_si256(sums[0], inversion);
-        for chunk in rest {
-            let values: [__m256i; 4] = bytemuck::pod_read_unaligned(chunk);
-            for (sum, value) in sums.iter_mut().zip(values) {
+        for (chunk, index) in rest.iter().zip(1..) {
+            for (sum, value) in sums.iter_mut().zip(load_chunk(index, chunk)) {
                 let low = _mm256_clmulepi64_epi128::<0x00>(*sum, factors);
                 let high = _mm256_clmulepi64_epi128::<0x11>(*sum, factors);
                 *sum = _mm256_xor_si256(_mm256_xor_si256(low, high), value);
@@ -162,6 +215,7 @@ mod tests {
 
     #[cfg(target_arch = "x86_64")]
     #[test]
+    #[allow(unsafe_code)]
     fn folding_with_avx2_gives_the_crc_of_the_library() {
         let words = (0..2048).map(|index| xxh3_64_with_seed(&[], index));
         let bytes = Vec::from_iter(words.flat_map(u64::to_le_bytes));
@@ -171,6 +225,15 @@ mod tests {
             let image = &bytes[1..][..length];
             let expected = (is_supported && length % 128 == 0).then(|| crc64_nvme(image));
             assert_eq!(avx2::try_hash_image(image), expected, "length={length}");
+
+            let region = Region::reserve(length + 1).unwrap();
+            // SAFETY: nothing else uses the region.
+            let crc = unsafe { avx2::try_store_and_hash(region.get_pointer(0, length), image) };
+            crate::memory::fence_bypassing_stores();
+            let mut stored = vec![0; length + 1];
+            region.copy_optimistically(0, &mut stored);
+            assert_eq!(crc, expected, "length={length}");
+            assert!(crc.is_none() || stored == [image, &[0]].concat(), "length={length}");
         }
     }
 

@@ -116,7 +116,7 @@ const OLD_VERSION: Scenario = Scenario {
 fn attach_reader(writer: &mut CacheWriter) {
     resize_undo(writer, 1 << 10);
     writer.set_lineage(Lineage::from_iter([EPOCHS[0]]));
-    let reader = AttachedCache { table: writer.cache().0.context.frames.clone() };
+    let reader = AttachedCache::from_table(writer.cache().0.context.frames.clone());
     ATTACHED.set(Some(Rc::new(reader)));
 }
 

@@ -1,7 +1,7 @@
 //! A frame that one thread fills without the cache's lock.
 #![allow(unsafe_code)]
 
-use super::checksum::hash_image;
+use super::checksum::store_and_hash_image;
 use super::header::FrameId;
 use super::table::FrameTable;
 use crate::memory::fence_bypassing_stores;
@@ -11,7 +11,7 @@ use crate::memory::fence_bypassing_stores;
 #[must_use = "a reserved frame is lost unless it is returned to the pool"]
 pub(crate) struct ReservedFrame {
     pub(crate) frame: FrameId,
-    /// The [`hash_image`] of its contents, if the frames carry checksums.
+    /// The CRC of its contents, if the frames carry checksums.
     pub(super) image_crc: Option<u64>,
     pub(super) is_filled: bool,
     pub(super) table_address: usize,
@@ -22,12 +22,14 @@ impl ReservedFrame {
     pub(crate) fn fill(&mut self, table: &FrameTable, image: &[u8]) {
         assert_eq!(std::ptr::from_ref(table).addr(), self.table_address);
         assert_eq!(image.len(), table.page_size);
+        let offset = table.get_image_offset(self.frame);
         // SAFETY: the frame has no guard, and only the owner of `self` writes it. The sequence number
         // was stored with sequentially consistent ordering.
-        unsafe { table.images.store_bypassing_cache(table.get_image_offset(self.frame), image) };
-        // The hash runs while the stores drain to memory.
-        if let Some(image_crc) = &mut self.image_crc {
-            *image_crc = hash_image(image);
+        unsafe {
+            match &mut self.image_crc {
+                Some(image_crc) => *image_crc = store_and_hash_image(&table.images, offset, image),
+                None => table.images.store_bypassing_cache(offset, image),
+            }
         }
         fence_bypassing_stores();
         self.is_filled = true;

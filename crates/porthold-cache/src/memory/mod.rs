@@ -4,11 +4,13 @@
 //! |---|---|
 //! | `region` | Raw mapped memory |
 //! | `atomic_copy` | Copies that may race |
+//! | `fault_guard` | Survives `SIGBUS` in another process's file |
 //! | `shared_table` | Memory in a file, which the next process reuses |
 //! | `shared_value` | One mapped value, and files for other processes |
 //! | `prefaulted_array` | Commits memory ahead of use |
 
 mod atomic_copy;
+mod fault_guard;
 mod prefaulted_array;
 mod region;
 mod shared_table;
@@ -17,6 +19,9 @@ mod shared_table_tests;
 mod shared_value;
 
 pub(crate) use atomic_copy::fence_bypassing_stores;
+#[cfg(target_arch = "x86_64")]
+pub(crate) use atomic_copy::store_vectors_bypassing_cache;
+pub(crate) use fault_guard::FaultGuard;
 pub use porthold_core::prefetch_line;
 pub use prefaulted_array::PrefaultedArray;
 pub(crate) use prefaulted_array::SequentialPrefaulter;

@@ -37,10 +37,17 @@ pub(crate) struct Region {
     map: MmapRaw,
     /// The offset in `map` of the region's first byte, which is aligned to a huge page.
     start: usize,
+    /// The address of that byte, which saves each access a load and an addition.
+    base: *mut u8,
     length: usize,
     /// The file of a shared region, and the offset in it.
     file: Option<(Arc<File>, u64)>,
 }
+
+// SAFETY: `base` only points into `map`, which is `Send` and `Sync`.
+unsafe impl Send for Region {}
+// SAFETY: as above.
+unsafe impl Sync for Region {}
 
 impl Region {
     pub(crate) fn reserve(length: usize) -> io::Result<Self> {
@@ -48,7 +55,8 @@ impl Region {
             MmapOptions::new().len(length + 2 * HUGE_PAGE_BYTES).no_reserve_swap().map_anon()?,
         );
         let start = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
-        Ok(Self { map, start, length, file: None })
+        let base = map.as_mut_ptr().wrapping_add(start);
+        Ok(Self { map, start, base, length, file: None })
     }
 
     /// Maps `file` from `offset`, a multiple of the huge page size. Other processes may write only
@@ -71,6 +79,11 @@ impl Region {
         // A core dump of a reader must neither hold the whole cache nor allocate its holes.
         region.map.advise(Advice::DontDump)?;
         Ok(region)
+    }
+
+    /// Returns the addresses of the huge pages that overlap the region, all of which it has reserved.
+    pub(super) fn locate_huge_pages(&self) -> Range<usize> {
+        self.base.addr()..self.base.addr() + self.length.next_multiple_of(HUGE_PAGE_BYTES)
     }
 
     /// Returns whether the region maps a file for writing.
@@ -207,9 +220,9 @@ impl Region {
     }
 
     #[inline(always)]
-    fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
+    pub(crate) fn get_pointer(&self, offset: usize, length: usize) -> *mut u8 {
         assert!(length <= self.length && offset <= self.length - length);
-        self.map.as_mut_ptr().wrapping_add(self.start + offset)
+        self.base.wrapping_add(offset)
     }
 
     /// Returns the whole region, for an owner that shares it with no reader.
@@ -221,7 +234,7 @@ impl Region {
     /// Views the region as an array of `T`. A region is used either this way or as bytes.
     #[inline(always)]
     pub(crate) fn as_atomics<T: Atomics>(&self) -> &[T] {
-        let pointer = self.map.as_ptr().wrapping_add(self.start).cast();
+        let pointer = self.base.cast_const().cast();
         // SAFETY: the region is mapped while `self` lives, is aligned to a huge page, and holds a
         // valid `T` whatever its contents.
         unsafe { std::slice::from_raw_parts(pointer, self.length / size_of::<T>()) }
@@ -276,6 +289,6 @@ impl Region {
     /// Starts loading the cache line at `offset`.
     #[inline(always)]
     pub(crate) fn prefetch(&self, offset: usize) {
-        prefetch_line(self.map.as_ptr().wrapping_add(self.start).wrapping_add(offset));
+        prefetch_line(self.base.wrapping_add(offset));
     }
 }

@@ -21,6 +21,8 @@ mod x86_64;
 pub(crate) use portable::{
     fence_bypassing_stores, load_bytes, store_bytes, store_bytes as store_bypassing_cache,
 };
+#[cfg(target_arch = "x86_64")]
+pub(crate) use x86_64::store_vectors_bypassing_cache;
 #[cfg(all(not(test), target_arch = "x86_64"))]
 pub(crate) use x86_64::{fence_bypassing_stores, load_bytes, store_bypassing_cache, store_bytes};
 

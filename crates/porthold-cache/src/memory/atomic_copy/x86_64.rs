@@ -2,7 +2,7 @@
 //! processor every load or store of a byte is atomic. So they are as fast as plain copies.
 
 use std::arch::asm;
-use std::arch::x86_64::{__m128i, _mm_sfence};
+use std::arch::x86_64::{__m128i, __m256i, _mm_sfence};
 
 const VECTOR_BYTES: usize = size_of::<__m128i>();
 
@@ -99,6 +99,30 @@ pub(crate) unsafe fn store_bypassing_cache(target: *mut u8, source: &[u8]) {
                 "movntps [{}], {}",
                 in(reg) target.add(index * VECTOR_BYTES),
                 in(xmm_reg) bytemuck::cast::<_, __m128i>(vector),
+                options(nostack, preserves_flags),
+            );
+        }
+    }
+}
+
+/// As [`store_bypassing_cache`], for `vectors` that are in registers.
+///
+/// # Safety
+///
+/// As [`store_bypassing_cache`]. `target` must be aligned.
+#[inline]
+#[target_feature(enable = "avx")]
+pub(crate) unsafe fn store_vectors_bypassing_cache(
+    target: *mut [__m256i; 4],
+    vectors: [__m256i; 4],
+) {
+    for (index, vector) in vectors.into_iter().enumerate() {
+        // SAFETY: the store is aligned and inside `target`.
+        unsafe {
+            asm!(
+                "vmovntps [{}], {}",
+                in(reg) target.cast::<__m256i>().add(index),
+                in(ymm_reg) vector,
                 options(nostack, preserves_flags),
             );
         }

@@ -1,0 +1,217 @@
+//! Keeps a read of another process's file from ending this process with `SIGBUS`.
+//!
+//! The kernel raises it for a read past the end of a truncated file, and for a read of a hole while the
+//! file system is full. The handler then replaces the guarded mappings with zeros, and the read continues.
+//! Any other `SIGBUS` goes to the previous handler. See `journal/bugs/cache/stopped-reader-gets-sigbus.md`.
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+
+use super::region::{HUGE_PAGE_BYTES, Region};
+
+/// The low bits of a packed range, which hold its length in huge pages. The others hold its start.
+const LENGTH_BITS: u32 = 28;
+
+/// An entry of a list that only grows, so that the handler needs no lock.
+#[derive(Default)]
+struct Slot {
+    is_used: AtomicBool,
+    has_faulted: AtomicBool,
+    /// Each is one word, so that the handler never combines the ends of two ranges.
+    packed_ranges: [AtomicU64; 2],
+    next: AtomicPtr<Slot>,
+}
+
+static FIRST_SLOT: AtomicPtr<Slot> = AtomicPtr::new(null_mut());
+static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
+
+fn pack_range(range: Range<usize>) -> u64 {
+    let start_index = (range.start / HUGE_PAGE_BYTES) as u64;
+    start_index << LENGTH_BITS | (range.len() / HUGE_PAGE_BYTES) as u64
+}
+
+fn unpack_range(packed_range: &AtomicU64) -> Range<usize> {
+    let value = packed_range.load(SeqCst);
+    let start = (value >> LENGTH_BITS) as usize * HUGE_PAGE_BYTES;
+    start..start + (value % (1 << LENGTH_BITS)) as usize * HUGE_PAGE_BYTES
+}
+
+fn list_slots() -> impl Iterator<Item = &'static Slot> {
+    // SAFETY: a link is null, or leads to a slot that is never freed.
+    let follow_link = |link: &AtomicPtr<Slot>| unsafe { link.load(SeqCst).as_ref() };
+    std::iter::successors(follow_link(&FIRST_SLOT), move |slot| follow_link(&slot.next))
+}
+
+fn claim_slot() -> &'static Slot {
+    if let Some(slot) = list_slots().find(|slot| !slot.is_used.swap(true, SeqCst)) {
+        return slot;
+    }
+    let slot: &Slot = Box::leak(Box::new(Slot { is_used: true.into(), ..Slot::default() }));
+    let link_slot = |first_slot| {
+        slot.next.store(first_slot, SeqCst);
+        Some(std::ptr::from_ref(slot).cast_mut())
+    };
+    FIRST_SLOT.fetch_update(SeqCst, SeqCst, link_slot).expect("link_slot returns a value");
+    slot
+}
+
+/// While it lives, a `SIGBUS` in either of two regions turns both into zeros.
+pub(crate) struct FaultGuard(&'static Slot);
+
+impl FaultGuard {
+    /// Guards `regions`, which are replaced in their order. The first call installs the handler.
+    ///
+    /// # Safety
+    ///
+    /// The regions must outlive the guard, and be read only as atomics or optimistically.
+    pub(crate) unsafe fn new(regions: [&Region; 2]) -> Self {
+        PREVIOUS_ACTION.get_or_init(install_handler);
+        let slot = claim_slot();
+        slot.has_faulted.store(false, SeqCst);
+        for (packed_range, region) in slot.packed_ranges.iter().zip(regions) {
+            packed_range.store(pack_range(region.locate_huge_pages()), SeqCst);
+        }
+        Self(slot)
+    }
+
+    /// Returns whether the regions have been replaced.
+    pub(crate) fn has_faulted(&self) -> bool {
+        self.0.has_faulted.load(SeqCst)
+    }
+}
+
+impl Drop for FaultGuard {
+    fn drop(&mut self) {
+        for packed_range in &self.0.packed_ranges {
+            packed_range.store(0, SeqCst);
+        }
+        self.0.is_used.store(false, SeqCst);
+    }
+}
+
+/// Returns the action that the handler replaces.
+fn install_handler() -> libc::sigaction {
+    // SAFETY: zeros are a valid action, and the handler has the signature that `SA_SIGINFO` requires.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        let mut previous_action = action;
+        action.sa_sigaction = handle_signal as *const () as usize;
+        // Go's runtime requires `SA_ONSTACK` of every handler.
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGBUS, &action, &mut previous_action);
+        previous_action
+    }
+}
+
+/// Returns whether `address` was in a guarded region, which now holds zeros.
+fn replace_regions(address: usize) -> bool {
+    let has_address = |slot: &&Slot| {
+        slot.packed_ranges.iter().any(|packed_range| unpack_range(packed_range).contains(&address))
+    };
+    let Some(slot) = list_slots().find(has_address) else { return false };
+    slot.has_faulted.store(true, SeqCst);
+    slot.packed_ranges.iter().map(unpack_range).all(|range| {
+        let start = std::ptr::without_provenance_mut(range.start);
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        // SAFETY: the interrupted read keeps the guard, and so its regions, alive. Their contents may
+        // change at any time.
+        unsafe { mmap_anonymous(start, range.len(), ProtFlags::READ, flags) }.is_ok()
+    })
+}
+
+/// It takes no lock and does not allocate, as a signal handler must not.
+extern "C" fn handle_signal(
+    signal: c_int,
+    information: *mut libc::siginfo_t,
+    context: *mut c_void,
+) {
+    // SAFETY: the kernel passes a valid `siginfo_t`, and the previous handler has the signature that its
+    // flags name.
+    unsafe {
+        if (*information).si_code == libc::BUS_ADRERR
+            && replace_regions((*information).si_addr().addr())
+        {
+            return;
+        }
+        let get_handler = |action: &libc::sigaction| (action.sa_sigaction, action.sa_flags);
+        let was_sent = (*information).si_code <= 0;
+        match PREVIOUS_ACTION.get().map_or((libc::SIG_DFL, 0), get_handler) {
+            (libc::SIG_IGN, _) if was_sent => {}
+            (libc::SIG_DFL | libc::SIG_IGN, _) => {
+                libc::signal(signal, libc::SIG_DFL);
+                libc::raise(signal);
+            }
+            (handler, flags) if flags & libc::SA_SIGINFO != 0 => {
+                let handler: extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void) =
+                    std::mem::transmute(handler);
+                handler(signal, information, context);
+            }
+            (handler, _) => {
+                let handler: extern "C" fn(c_int) = std::mem::transmute(handler);
+                handler(signal);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::io::Write;
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
+    use super::*;
+
+    fn map_ones() -> (File, Region) {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(&[1; 4096]).unwrap();
+        let region = Region::map_read_only(&file, 0, 4096).unwrap();
+        (file, region)
+    }
+
+    fn read_byte(region: &Region) -> u8 {
+        let mut output = [0];
+        region.copy_optimistically(0, &mut output);
+        output[0]
+    }
+
+    #[test]
+    #[cfg_attr(miri, ignore)]
+    fn fault_in_either_region_zeroes_both_and_no_other() {
+        for truncated_index in 0..2 {
+            let mappings = [(); 4].map(|()| map_ones());
+            let regions = mappings.each_ref().map(|(_, region)| region);
+            // SAFETY: the guards are dropped first, and the regions are only copied.
+            let guards = [0, 2]
+                .map(|index| unsafe { FaultGuard::new([regions[index], regions[index + 1]]) });
+            mappings[truncated_index].0.set_len(0).unwrap();
+            assert_eq!(read_byte(regions[truncated_index]), 0);
+            assert_eq!(regions.map(read_byte), [0, 0, 1, 1]);
+            assert_eq!(guards.each_ref().map(FaultGuard::has_faulted), [true, false]);
+        }
+    }
+
+    #[test]
+    #[cfg_attr(miri, ignore)]
+    fn fault_outside_the_regions_still_ends_the_process() {
+        const CHILD_VARIABLE: &str = "PORTHOLD_TEST_UNGUARDED_FAULT";
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            let [(_, first), (_, second), (file, unguarded)] = [(); 3].map(|()| map_ones());
+            // SAFETY: the guard is dropped first, and the regions are not read.
+            let _guard = unsafe { FaultGuard::new([&first, &second]) };
+            file.set_len(0).unwrap();
+            panic!("read byte={} past the end of a file", read_byte(&unguarded));
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("fault_outside_the_regions").env(CHILD_VARIABLE, "1");
+        assert_eq!(child.output().unwrap().status.signal(), Some(libc::SIGBUS));
+    }
+}
