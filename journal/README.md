@@ -27,6 +27,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [load-state-machine](design/load-state-machine.md): One state machine builds a page from an image and two sources of records.
 - [miss-slab](design/miss-slab.md): Misses live in a slab instead of futures.
 - [miss-path-cost](design/miss-path-cost.md): Where the CPU time of a miss goes.
+- [page-node-placement](design/page-node-placement.md): A busy connection moves to a page node's least loaded worker.
 - [miss-path-batches](design/miss-path-batches.md): Fetches in batches, and less work under the one lock.
 - [miss-path-simplification](design/miss-path-simplification.md): Fewer layers between a miss and the page node.
 - [shared-fetch-priority](design/shared-fetch-priority.md): A miss keeps its priority and deadline while it shares a load.

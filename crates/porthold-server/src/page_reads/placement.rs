@@ -92,14 +92,5 @@ impl Drop for Placement {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn moves_only_a_busy_connection_and_only_for_a_clear_gain() {
-        assert!(should_move(2000, 4000, 300));
-        assert!(!should_move(2000, 2000, 0), "it is alone on its worker");
-        assert!(!should_move(2000, 4000, 2000), "the workers would only swap loads");
-        assert!(!should_move(100, 4000, 0));
-    }
-}
+#[path = "placement_tests.rs"]
+mod tests;
