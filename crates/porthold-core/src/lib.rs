@@ -66,9 +66,9 @@ pub use snapshot_holds::SnapshotHolds;
 pub use source::{Sink, Source};
 pub use wall_clock::WallClock;
 pub use write_lock::{
-    AfterCommit, CommitTicket, HoldStart, LOCK_RESERVATION_TIMEOUT, LOCK_SPIN_DURATION,
-    LockGeneration, LockGrant, LockedCommitId, MAX_COMMIT_TICKET_COUNT, PageWrite, PageWrites,
-    PendingChanges, WriteLock, describe_discarded_changes, describe_lost_hold,
+    AfterCommit, CommitTicket, HoldStart, LOCK_RESERVATION_TIMEOUT, LockGeneration, LockGrant,
+    LockedCommitId, MAX_COMMIT_TICKET_COUNT, PageWrite, PageWrites, PendingChanges, Spin,
+    WriteLock, describe_discarded_changes, describe_lost_hold,
 };
 
 /// Page size of the bundled log service, page service and compute, in bytes.

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use porthold_compute::{Compute, LockEvent, LockSession, RecordCursor, SequencedRecord};
 use porthold_core::{
-    AfterCommit, CommitTicket, Error, LOCK_SPIN_DURATION, LockGrant, Lsn, MAX_COMMIT_TICKET_COUNT,
-    PageWrites, PendingChanges, Result, WriteLock, compute_deadline, describe_discarded_changes,
+    AfterCommit, CommitTicket, Error, LockGrant, Lsn, MAX_COMMIT_TICKET_COUNT, PageWrites,
+    PendingChanges, Result, Spin, WriteLock, compute_deadline, describe_discarded_changes,
 };
 
 /// Nothing wakes a waiter when the offer to an earlier one expires, so it tries this often.
@@ -85,12 +85,11 @@ impl EmbeddedWriteLock {
             self.add_records();
         }
         let session = self.session.as_ref().expect("a waiter has a session");
-        let spin_end = deadline.min(Instant::now() + LOCK_SPIN_DURATION);
-        while Instant::now() < spin_end {
+        let spin = Spin::start();
+        while spin.is_some_and(Spin::yield_core) {
             if session.take_event().is_some() {
                 return;
             }
-            thread::yield_now();
         }
         block_until(poll_fn(|context| session.poll_event(context)), deadline);
     }

@@ -12,7 +12,7 @@ use porthold_compute::{
 };
 use porthold_core::{
     AfterCommit, Error, LockedCommitId, Lsn, MAX_COMMIT_TICKET_COUNT, MAX_RECORD_BYTES, Result,
-    compute_deadline, describe_discarded_changes, describe_lost_hold,
+    Spin, compute_deadline, describe_discarded_changes, describe_lost_hold,
 };
 use porthold_protocol::write_lock::{
     HEARTBEAT_INTERVAL, LockReply, LockRequest, MAX_REPLY_BYTES, SILENCE_TIMEOUT,
@@ -175,7 +175,8 @@ impl Session<'_> {
     }
 
     fn send_records(&mut self) -> Result<()> {
-        if !self.lock.prefetch_records(&mut self.cursor) {
+        // While the cores are busy, an early wake-up only adds work.
+        if Spin::start().is_none() || !self.lock.prefetch_records(&mut self.cursor) {
             return Ok(());
         }
         let start_lsn = self.cursor.get_start_lsn();

@@ -5,6 +5,7 @@
 
 mod page_writes;
 mod pending_changes;
+mod spin;
 
 use std::fmt;
 use std::sync::Arc;
@@ -12,12 +13,11 @@ use std::time::Duration;
 
 pub use self::page_writes::{PageWrite, PageWrites};
 pub use self::pending_changes::PendingChanges;
+pub use self::spin::Spin;
 use crate::{Epoch, Error, Lsn, Result, format_lsn_id};
 
 /// How long a position in the queue outlasts the call of [`WriteLock::acquire`] that took it.
 pub const LOCK_RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
-/// How long the next waiters poll before they sleep, since waking takes as long as a short hold.
-pub const LOCK_SPIN_DURATION: Duration = Duration::from_micros(300);
 /// The most commits of one [`WriteLock`] whose outcome has not been taken.
 pub const MAX_COMMIT_TICKET_COUNT: usize = 1024;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use porthold_core::{Error, HoldStart, LOCK_SPIN_DURATION, Lsn, PendingChanges, Result};
+use porthold_core::{Error, HoldStart, Lsn, PendingChanges, Result, Spin};
 use porthold_protocol::resp::attach::Purpose;
 use porthold_protocol::write_lock::{LockReply, LockRequest};
 use rustix::event::PollFlags;
@@ -54,24 +54,23 @@ pub(super) struct Channel {
     /// By tag.
     pub queries: BTreeMap<u64, Query>,
     tag_count: u64,
-    /// Until then, the lock is expected sooner than this thread would wake.
-    spin_end: Instant,
+    /// Present while the lock is expected sooner than this thread would wake.
+    spin: Option<Spin>,
 }
 
 impl Channel {
     pub fn new(target: Arc<Target>, view: View) -> Self {
-        let now = Instant::now();
         Self {
             target,
             view,
-            transport: Transport::Closed(now),
+            transport: Transport::Closed(Instant::now()),
             failure_count: 0,
             last_error: None,
             claim: Claim::None,
             changes: Arc::default(),
             queries: BTreeMap::new(),
             tag_count: 0,
-            spin_end: now,
+            spin: None,
         }
     }
 
@@ -162,7 +161,7 @@ impl Channel {
                 std::thread::sleep(deadline.min(*reconnect_at) - now)
             }
             Transport::Connecting(link) => wait_for_socket(&link.socket, PollFlags::IN, deadline),
-            Transport::Open(_) if now < self.spin_end => std::thread::yield_now(),
+            Transport::Open(_) if self.spin.is_some_and(Spin::yield_core) => {}
             Transport::Open(connection) => {
                 wait_for_socket(connection.get_socket(), PollFlags::IN, deadline);
             }
@@ -219,7 +218,7 @@ impl Channel {
             LockReply::Queued { .. } => {}
             LockReply::Records { start_lsn, records } => {
                 self.add_records(start_lsn, &records)?;
-                self.spin_end = Instant::now() + LOCK_SPIN_DURATION;
+                self.spin = Spin::start();
             }
             LockReply::Grant { tag, start, records } => {
                 self.add_records(Lsn(start.end_lsn.0 - records.len() as u64), &records)?;
@@ -228,7 +227,7 @@ impl Channel {
                         "a grant lacks records that are not durable".into(),
                     ));
                 }
-                self.spin_end = Instant::now();
+                self.spin = None;
                 if requested_tag == Some(tag) {
                     self.claim = Claim::Granted(start);
                 }
