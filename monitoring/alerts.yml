@@ -119,6 +119,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} lacks disk space or descriptors. Usually a page copy is down, so the log cannot be truncated."
+      - alert: PortholdCertificateExpires
+        expr: porthold_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate in {{ $labels.file }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: PortholdCredentialsInvalid
+        expr: porthold_credentials_are_invalid == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its credential files, and would not start again. Read its log."
       - alert: PortholdCommitIdBudget
         expr: porthold_log_id_budget_remaining_seconds < 86400
         for: 5m

@@ -43,7 +43,7 @@ impl Connection {
         let mut connection =
             Self { address: address.into(), stream, buffer: BytesMut::new(), consumed_bytes: 0 };
         if let Some(token) = credentials.get_token()
-            && let reply @ Reply::Error(_) = connection.call(&["AUTH", token]).await?
+            && let reply @ Reply::Error(_) = connection.call(&["AUTH", &token]).await?
         {
             return Err(reply.into_error());
         }

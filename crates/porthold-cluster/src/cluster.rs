@@ -294,6 +294,28 @@ impl Cluster {
         .await
     }
 
+    /// Makes each node read its credentials again, and returns why one does not have this machine's.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if this machine lacks a file that a node needs.
+    pub async fn list_credential_mismatches(&self) -> Result<Vec<String>> {
+        let expected =
+            Credentials::load_for_node(&self.config, &self.cluster_file, &[])?.compute_digest();
+        let check_node = async |node: &NodeConfig| match self
+            .call_admin::<String>(node, "/credentials", Some(&Value::Null), REPLY_TIMEOUT)
+            .await
+        {
+            Ok(digest) => (digest != expected).then(|| format!("{} has other files", node.name)),
+            Err(error) => Some(error.to_string()),
+        };
+        Ok(futures::future::join_all(self.config.nodes.iter().map(check_node))
+            .await
+            .into_iter()
+            .flatten()
+            .collect())
+    }
+
     /// Sends an idempotent command, retrying while the node is starting or unreachable. A stopped
     /// node is skipped. A paused node executes the command when it resumes.
     pub(crate) async fn send_command(

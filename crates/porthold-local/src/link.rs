@@ -26,7 +26,7 @@ const MAX_IDLE_BUFFER_BYTES: usize = 512 << 10;
 
 enum Phase {
     AwaitingChallenge,
-    AwaitingReply(Box<Transcript>),
+    AwaitingReply(Box<Transcript>, String),
     Open,
 }
 
@@ -95,24 +95,20 @@ impl Link {
         position: LogPosition,
         purpose: Purpose,
     ) -> Result<Option<Vec<OwnedFd>>> {
-        if let Phase::AwaitingReply(transcript) = &self.phase {
+        if let Phase::AwaitingReply(transcript, token) = &self.phase {
             let Some((reply, descriptors)) = self.receive_message()? else { return Ok(None) };
-            transcript.verify_reply(&target.token, &AttachReply(reply))?;
+            transcript.verify_reply(token, &AttachReply(reply))?;
             self.phase = Phase::Open;
             return Ok(Some(descriptors));
         }
         let Some((challenge, _)) = self.receive_message()? else { return Ok(None) };
         let challenge = Challenge(challenge);
         target.check_identity(challenge.parse_identity()?, &target.node_name)?;
-        let transcript = Transcript::answer_challenge(
-            &target.address,
-            &challenge,
-            &target.token,
-            position,
-            purpose,
-        );
+        let token = target.get_token();
+        let transcript =
+            Transcript::answer_challenge(&target.address, &challenge, &token, position, purpose);
         self.output.extend_from_slice(&transcript.request().0);
-        self.phase = Phase::AwaitingReply(transcript.into());
+        self.phase = Phase::AwaitingReply(transcript.into(), token);
         self.send_output()?;
         Ok(None)
     }

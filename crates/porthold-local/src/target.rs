@@ -13,8 +13,13 @@ pub(crate) struct Target {
     pub address: AttachAddress,
     pub identity: DatabaseIdentity,
     pub page_count: u64,
-    /// Empty if the cluster has no credentials.
-    pub token: String,
+    token: TokenSource,
+}
+
+enum TokenSource {
+    Fixed(String),
+    /// It follows a rotation.
+    Files(Credentials),
 }
 
 impl Target {
@@ -27,11 +32,8 @@ impl Target {
             return Err(Error::Invalid(format!("{file_name} has no compute node {node_name:?}")));
         }
         let token = match token.filter(|_| cluster.credentials.is_some()) {
-            Some(token) => token.trim().into(),
-            None => {
-                let credentials = Credentials::load_for_client(&cluster, &cluster_file)?;
-                credentials.get_token().unwrap_or_default().into()
-            }
+            Some(token) => TokenSource::Fixed(token.trim().into()),
+            None => TokenSource::Files(Credentials::load_for_client(&cluster, &cluster_file)?),
         };
         Ok(Self {
             // An engine may change its working directory.
@@ -42,6 +44,14 @@ impl Target {
             page_count: cluster.page_count,
             token,
         })
+    }
+
+    /// Returns the token to present now. It is empty if the cluster has no credentials.
+    pub fn get_token(&self) -> String {
+        match &self.token {
+            TokenSource::Fixed(token) => token.clone(),
+            TokenSource::Files(credentials) => credentials.get_token().unwrap_or_default(),
+        }
     }
 
     /// Fails unless `identity`, which `source` reports, is the reader's (invariant 17).

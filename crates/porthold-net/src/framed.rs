@@ -92,11 +92,16 @@ impl Transport {
             self.connect_peer(address, Duration::MAX).await.map_err(describe_connection_error)?;
         let mut connection = Framed::new(stream, HANDSHAKE_CODEC);
         connection.write_buffer_mut().extend([FRAMED_MARKER]);
-        let token = self.credentials().get_token().unwrap_or_default().as_bytes();
+        let token = self.credentials().get_token().unwrap_or_default();
         let database = identity.database.0.to_le_bytes();
         let incarnation = identity.incarnation.0.to_le_bytes();
-        let hello =
-            [&database[..], &incarnation, &[service_id as u8, self.is_node.into()], token].concat();
+        let hello = [
+            &database[..],
+            &incarnation,
+            &[service_id as u8, self.is_node.into()],
+            token.as_bytes(),
+        ]
+        .concat();
         connection.send(&hello[..]).await.map_err(describe_connection_error)?;
         let refusal = read_frame(&mut connection).await?;
         if refusal.is_empty() { Ok(connection) } else { Err(wire::decode_error(&refusal)) }

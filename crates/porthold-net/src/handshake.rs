@@ -42,8 +42,8 @@ impl Credentials {
         permit: &ConnectionPermit,
     ) -> io::Result<Option<Box<TlsSession>>> {
         configure_socket(socket)?;
-        let Some(acceptor) = &self.acceptor else { return Ok(None) };
-        let handshake = Handshake::start_server(acceptor.clone())?;
+        let Some(acceptor) = self.get_acceptor() else { return Ok(None) };
+        let handshake = Handshake::start_server(acceptor)?;
         let handshake = permit.run_until_evicted(exchange_flights(handshake, socket, permit));
         handshake.await.ok_or(ErrorKind::TimedOut)?.map(Some)
     }

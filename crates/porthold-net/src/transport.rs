@@ -38,14 +38,17 @@ pub type Channel = InterceptedService<tonic::transport::Channel, Authorization>;
 /// Adds the `authorization` header to each call, and marks the calls of a node.
 #[derive(Clone, Debug)]
 pub struct Authorization {
-    header: Option<AsciiMetadataValue>,
+    credentials: Arc<Credentials>,
     is_node: bool,
 }
 
 impl Interceptor for Authorization {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        if let Some(header) = &self.header {
-            request.metadata_mut().insert("authorization", header.clone());
+        if let Some(token) = self.credentials.get_token() {
+            let mut header = AsciiMetadataValue::try_from(format!("Bearer {token}"))
+                .expect("a loaded token is printable ASCII");
+            header.set_sensitive(true);
+            request.metadata_mut().insert("authorization", header);
         }
         if self.is_node {
             request.metadata_mut().insert(NODE_CALL_HEADER, AsciiMetadataValue::from_static("1"));
@@ -174,13 +177,8 @@ impl Transport {
             })
             .max_frame_size(MAX_FRAME_BYTES)
             .connect_with_connector_lazy(connector);
-        let header = self.credentials.get_token().map(|token| {
-            let mut header = AsciiMetadataValue::try_from(format!("Bearer {token}"))
-                .expect("a loaded token is printable ASCII");
-            header.set_sensitive(true);
-            header
-        });
-        Ok(InterceptedService::new(channel, Authorization { header, is_node: self.is_node }))
+        let credentials = self.credentials.clone();
+        Ok(InterceptedService::new(channel, Authorization { credentials, is_node: self.is_node }))
     }
 
     /// Returns the time that the network adds to a new connection to `address`, judging by the last.

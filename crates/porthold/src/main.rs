@@ -122,7 +122,7 @@ fn main() -> ExitCode {
         Command::NewIncarnation(arguments) => mark_restored::run_new_incarnation(arguments),
         Command::MarkRestored(arguments) => mark_restored::run_mark_restored(arguments),
         Command::Init(arguments) => init::run_init(arguments),
-        Command::Credentials(arguments) => credentials::run_credentials(arguments),
+        Command::Credentials(arguments) => run_async(credentials::run_credentials(arguments)),
         Command::Node(arguments) => node::run_node(arguments),
         Command::Supervise { dir, temporary } => run_async(manage::run_supervise(dir, temporary)),
     };

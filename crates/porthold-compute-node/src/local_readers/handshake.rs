@@ -74,11 +74,11 @@ async fn exchange_messages(
     match admit_reader(&request, access, permit, log, &port.compute).await {
         Ok(()) => {
             let descriptors = port.compute.cache().share_descriptors();
-            send_reply(stream, &transcript.create_reply(Some(token), Ok(())), &descriptors)?;
+            send_reply(stream, &transcript.create_reply(Some(&token), Ok(())), &descriptors)?;
             Ok((access, request.get_purpose()))
         }
         Err(error) => {
-            send_reply(stream, &transcript.create_reply(Some(token), Err(&error)), &[])?;
+            send_reply(stream, &transcript.create_reply(Some(&token), Err(&error)), &[])?;
             Err(io::Error::other(error))
         }
     }

@@ -31,7 +31,7 @@ async fn start_secure_server(has_tls: bool, limits: Limits) -> Server {
     let mut cluster = ClusterSpec::default().build_placeholder_config(DatabaseId(1)).unwrap();
     (cluster.credentials, cluster.tls) = (Some(".".into()), Some(has_tls));
     let credentials =
-        Credentials::load_for_node(&cluster, &directory.path().join("cluster.toml")).unwrap();
+        Credentials::load_for_node(&cluster, &directory.path().join("cluster.toml"), &[]).unwrap();
     ServerOptions { credentials, limits, ..ServerOptions::default() }.start().await
 }
 

@@ -111,6 +111,7 @@ impl AdminServer {
             .route("/hot-pages", post(export_hot_list))
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
+            .route("/credentials", post(reload_credentials))
             .route("/reload", post(reload_nodes))
             .route_layer(from_fn(require_version))
             .route("/status", get(get_status))
@@ -203,6 +204,7 @@ impl AdminServer {
     fn gather_metrics(&self, node: &NodeStatus) -> Registry {
         let mut registry = self.role.gather_metrics();
         collect_process_metrics(&mut registry);
+        self.transport.credentials().collect_metrics(&mut registry);
         VersionMismatch::collect_metrics(&mut registry);
         self.connections.collect_metrics("admin", &mut registry);
         if !node.role.is_compute() {
@@ -362,6 +364,17 @@ async fn execute_command(
 async fn reload_nodes(State(server): Server, headers: HeaderMap) -> Result<Json<()>, Refusal> {
     server.authorize(&headers, Access::ReadWrite)?;
     server.reload_nodes().map(Json).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
+}
+
+/// Returns the digest of the files. It could confirm a guess of the read-write token, so it requires that.
+async fn reload_credentials(
+    State(server): Server,
+    headers: HeaderMap,
+) -> Result<Json<String>, Refusal> {
+    server.authorize(&headers, Access::ReadWrite)?;
+    let credentials = server.transport.credentials().clone();
+    let reload = move || credentials.reload_files().map(|()| credentials.compute_digest());
+    porthold_net::run_blocking(reload).await.map(Json).map_err(convert_error)
 }
 
 async fn set_isolation(

@@ -17,7 +17,7 @@ use porthold_cache::SharedMemoryConfig;
 use porthold_cluster::{DataDirectory, RebuildMarker};
 use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
 use porthold_core::PAGE_SIZE;
-use porthold_net::{Credentials, DescriptorBudget, Transport, Workers};
+use porthold_net::{Credentials, DescriptorBudget, RELOAD_INTERVAL, Transport, Workers};
 use porthold_protocol::NodeState;
 use porthold_server::{Node, NodeContext};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
@@ -88,7 +88,11 @@ async fn serve_node(
 ) -> Result<()> {
     let mut termination = pin!(listen_for_termination()?);
     let mut reloads = signal(SignalKind::hangup())?;
-    let credentials = Credentials::load_for_node(&cluster, &arguments.cluster)?;
+    let credentials =
+        Credentials::load_for_node(&cluster, &arguments.cluster, std::slice::from_ref(&node))?;
+    if cluster.credentials.is_some() {
+        start_credentials_reloader(credentials.clone())?;
+    }
     let budget = DescriptorBudget::for_node(&cluster, node.role, workers.list_runtimes().len())?;
     let transport = Transport::new(credentials).with_workers(workers).with_node_budget(budget);
     let path =
@@ -173,6 +177,15 @@ async fn serve_node(
         tracing::warn!(?timeout, "exiting with work in progress");
     }
     Ok(())
+}
+
+/// A thread reads the files, so that a slow disk delays no request. A failure is logged and is a metric.
+fn start_credentials_reloader(credentials: Credentials) -> std::io::Result<()> {
+    let reload_files = move || loop {
+        std::thread::sleep(RELOAD_INTERVAL);
+        let _ = credentials.reload_files();
+    };
+    std::thread::Builder::new().name("credentials".into()).spawn(reload_files).map(drop)
 }
 
 async fn start_role(context: NodeContext) -> porthold_core::Result<Arc<dyn Node>> {

@@ -21,17 +21,17 @@ use crate::fixture::{
     Process, SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok, send_http_get, wait_until,
 };
 
-const TARGET: &str = "--cluster cluster.toml";
+pub const TARGET: &str = "--cluster cluster.toml";
 
-struct Deployment {
-    nodes: BTreeMap<String, Process>,
-    workspace: Workspace,
+pub struct Deployment {
+    pub nodes: BTreeMap<String, Process>,
+    pub workspace: Workspace,
     /// The first three bytes of every host's address. They are random, so ports do not collide.
     subnet: String,
 }
 
 impl Deployment {
-    fn init(options: &str) -> Self {
+    pub fn init(options: &str) -> Self {
         let subnet = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
         let workspace = Workspace::new();
         workspace.run(&format!(
@@ -40,32 +40,32 @@ impl Deployment {
         Self { nodes: BTreeMap::new(), workspace, subnet }
     }
 
-    fn start_node(&mut self, name: &str, options: &str) {
+    pub fn start_node(&mut self, name: &str, options: &str) {
         self.nodes
             .insert(name.into(), self.workspace.spawn(&format!("node {TARGET} {name} {options}")));
     }
 
-    fn create_database(&mut self) {
+    pub fn create_database(&mut self) {
         for node in &self.load_config().nodes {
             self.start_node(&node.name, "--create");
         }
         self.workspace.wait_until_running(TARGET);
     }
 
-    fn load_config(&self) -> ClusterConfig {
+    pub fn load_config(&self) -> ClusterConfig {
         ClusterConfig::load(&self.workspace.locate("cluster.toml")).unwrap()
     }
 
-    fn get_address(&self, name: &str) -> String {
+    pub fn get_address(&self, name: &str) -> String {
         self.load_config().find_node(name).unwrap().address.clone()
     }
 
-    fn load_credentials(&self, cluster_file: &str) -> Credentials {
+    pub fn load_credentials(&self, cluster_file: &str) -> Credentials {
         Cluster::attach(self.workspace.locate(cluster_file)).unwrap().credentials().clone()
     }
 
     /// Makes `directory/cluster.toml` the file of a client that has only `token`.
-    fn create_client(&self, directory: &str, token: &str) -> Credentials {
+    pub fn create_client(&self, directory: &str, token: &str) -> Credentials {
         let path = self.workspace.locate(directory);
         fs::create_dir_all(path.join("credentials")).unwrap();
         for file in ["cluster.toml", "credentials/ca.crt"] {
@@ -75,11 +75,11 @@ impl Deployment {
         self.load_credentials(&format!("{directory}/cluster.toml"))
     }
 
-    fn read_token(&self) -> String {
+    pub fn read_token(&self) -> String {
         fs::read_to_string(self.workspace.locate("credentials/read-only.token")).unwrap()
     }
 
-    fn commit_addition(&self, id: &str, amount: i64) {
+    pub fn commit_addition(&self, id: &str, amount: i64) {
         let (address, credentials) =
             (self.get_address("primary"), self.load_credentials("cluster.toml"));
         retry_until_ok(|| {
@@ -87,7 +87,7 @@ impl Deployment {
         });
     }
 
-    fn read_number(&self, credentials: &Credentials) -> i64 {
+    pub fn read_number(&self, credentials: &Credentials) -> i64 {
         let address = self.get_address("replica-0");
         parse_slice(&retry_until_ok(|| call(&address, credentials, "PAGE.READ FORMAT I64 7 0 8")))
     }

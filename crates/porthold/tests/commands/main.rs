@@ -26,6 +26,7 @@ mod prewarm;
 mod readiness;
 mod relays;
 mod restored_history;
+mod rotation;
 mod status;
 mod unavailable_pages;
 mod units;

@@ -5,9 +5,12 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use porthold_net::Credentials;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::fixture::{Workspace, retry_until_ok, send_http_get};
+use crate::deployment::Deployment;
+use crate::fixture::{Workspace, retry_until_ok};
 
 fn locate_monitoring_file(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../monitoring").join(name)
@@ -18,6 +21,20 @@ fn assert_succeeds(command: &mut Command) {
     let output = command.output().expect("promtool is installed, see .ci/install");
     let text = [output.stdout, output.stderr].concat();
     assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&text));
+}
+
+#[tokio::main]
+async fn fetch_metrics(address: &str, credentials: &Credentials) -> String {
+    let (mut stream, token) =
+        (credentials.connect(address).await.unwrap(), credentials.get_token().unwrap());
+    let request = format!(
+        "GET /metrics HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {token}\r\n\r\n"
+    );
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.flush().await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    response.split_once("\r\n\r\n").unwrap().1.into()
 }
 
 /// Returns the name of each metric in `text`, with the label matchers that follow it.
@@ -33,10 +50,14 @@ fn list_selectors(text: &str) -> impl Iterator<Item = (&str, Vec<&str>)> {
 
 #[test]
 fn exports_every_series_that_the_rules_and_the_dashboard_use() {
-    let workspace = Workspace::start_cluster("--replicas 2");
+    let mut deployment = Deployment::init("--secure");
+    deployment.workspace.run("credentials");
+    deployment.create_database();
+    let (workspace, credentials) =
+        (&deployment.workspace, deployment.load_credentials("cluster.toml"));
     let mut samples = String::new();
-    for node in workspace.list_nodes("") {
-        let (_, text) = send_http_get(node["admin_address"].as_str().unwrap(), "/metrics", None);
+    for node in deployment.load_config().nodes {
+        let text = fetch_metrics(&node.admin_address, &credentials);
         let path = workspace.locate("metrics.txt");
         fs::write(&path, &text).unwrap();
         // It also fails for a metric without help text.

@@ -1,5 +1,7 @@
 //! `porthold credentials`.
 
+mod rotation;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,6 +20,7 @@ use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 
+use self::rotation::{PENDING_FILE, RotationStep, rotate_credentials};
 use super::output::print_line;
 use crate::process::refuse;
 
@@ -33,10 +36,16 @@ pub struct CredentialsArguments {
     /// More hosts for the certificate, such as a load balancer or a spare machine
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// Run one step of replacing both tokens and the authority. Copy the files to every machine after each
+    #[arg(long, value_name = "STEP")]
+    rotate: Option<RotationStep>,
+    /// Rotate although a node does not answer, or lacks the previous step's files
+    #[arg(long, requires = "rotate")]
+    force: bool,
 }
 
 /// Keeps existing tokens and the authority, and issues the node certificate again.
-pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
+pub async fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     let config = ClusterConfig::load(&arguments.cluster)?;
     let directory = config.locate_credentials(&arguments.cluster).ok_or_else(|| {
         refuse(format!(
@@ -47,10 +56,18 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     let addresses = config.nodes.iter().flat_map(|node| [&node.address, &node.admin_address]);
     let mut hosts: BTreeSet<_> =
         addresses.filter_map(|address| Some(split_address(address)?.0.to_owned())).collect();
-    hosts.extend(arguments.hosts.into_iter().chain(["localhost".into(), "127.0.0.1".into()]));
+    hosts.extend(arguments.hosts.iter().cloned().chain(["localhost".into(), "127.0.0.1".into()]));
     let hosts = Vec::from_iter(hosts);
+    if let Some(step) = arguments.rotate {
+        return rotate_credentials(step, &arguments, &directory, hosts).await;
+    }
 
-    let authority = create_authority(&config, load_or_generate_key(&directory)?)?;
+    if directory.join(PENDING_FILE).exists() {
+        return Err(refuse("a rotation is in progress; complete it with --rotate first"));
+    }
+
+    let authority =
+        create_authority(&config, load_or_generate_key(&directory.join(AUTHORITY_KEY_FILE))?)?;
     let node_key = generate_key()?;
     let certificate = issue_certificate(&hosts, &node_key, &authority)?;
     check_existing_files(&directory, &authority, &certificate).map_err(|cause| {
@@ -62,13 +79,10 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     })?;
 
     create_directory(&directory)?;
-    // `rand::random` is a cryptographic generator, seeded by the operating system.
-    let generate_token =
-        || format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
     // In this order, `check_existing_files` accepts the files of an interrupted run.
     for (file_name, text, may_replace) in [
-        (Credentials::READ_WRITE_TOKEN_FILE, generate_token(), false),
-        (Credentials::READ_ONLY_TOKEN_FILE, generate_token(), false),
+        (Credentials::READ_WRITE_TOKEN_FILE, generate_token() + "\n", false),
+        (Credentials::READ_ONLY_TOKEN_FILE, generate_token() + "\n", false),
         (AUTHORITY_KEY_FILE, authority.key().serialize_pem(), false),
         (Credentials::AUTHORITY_FILE, authority.pem(), false),
         (Credentials::CERTIFICATE_FILE, certificate.pem(), true),
@@ -90,17 +104,21 @@ pub fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
     Ok(())
 }
 
+/// `rand::random` is a cryptographic generator, seeded by the operating system.
+fn generate_token() -> String {
+    format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>())
+}
+
 /// P-256 signs and verifies many times faster than the library's default, P-384.
 fn generate_key() -> Result<KeyPair> {
     Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
-fn load_or_generate_key(directory: &Path) -> Result<KeyPair> {
-    let path = directory.join(AUTHORITY_KEY_FILE);
+fn load_or_generate_key(path: &Path) -> Result<KeyPair> {
     if !path.exists() {
         return generate_key();
     }
-    let read_key = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(&path)?)?);
+    let read_key = || anyhow::Ok(KeyPair::from_pem(&fs::read_to_string(path)?)?);
     read_key().map_err(|error| refuse(format!("cannot read {}: {error}", path.display())))
 }
 

@@ -1,0 +1,161 @@
+//! The contents of a credentials directory at one time.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use porthold_core::{Error, Result};
+use rustls::{ClientConfig, ServerConfig};
+
+use super::certificates::{Certificates, ParseResult, build_connector};
+use super::{Access, Credentials};
+
+const MIN_TOKEN_BYTES: usize = 16;
+
+/// Where a process finds its credentials, and which of them it needs.
+pub(super) struct Location {
+    pub directory: PathBuf,
+    pub uses_tls: bool,
+    /// For a node, the hosts that its certificate must name.
+    pub node_hosts: Option<Vec<String>>,
+}
+
+/// The bytes of each file that exists, by its name.
+pub(super) type Files = BTreeMap<&'static str, Vec<u8>>;
+
+#[derive(Default)]
+pub(super) struct Secrets {
+    pub files: Files,
+    /// The first is the one that the process presents.
+    pub tokens: Vec<(Access, String)>,
+    pub connector: Option<Arc<ClientConfig>>,
+    pub acceptor: Option<Arc<ServerConfig>>,
+    /// Of a node's certificate files, in seconds since 1970.
+    pub expiries: Vec<(&'static str, i64)>,
+}
+
+impl Location {
+    pub(super) fn read_files(&self) -> Result<Files> {
+        let is_node = self.node_hosts.is_some();
+        let mut files = Files::new();
+        for (name, is_needed) in [
+            (Credentials::READ_WRITE_TOKEN_FILE, true),
+            (Credentials::READ_ONLY_TOKEN_FILE, true),
+            (Credentials::ACCEPTED_TOKENS_FILE, is_node),
+            (Credentials::AUTHORITY_FILE, self.uses_tls),
+            (Credentials::CERTIFICATE_FILE, self.uses_tls && is_node),
+            (Credentials::KEY_FILE, self.uses_tls && is_node),
+        ] {
+            match is_needed.then(|| std::fs::read(self.directory.join(name))) {
+                Some(Ok(bytes)) => _ = files.insert(name, bytes),
+                Some(Err(error)) if error.kind() != ErrorKind::NotFound => {
+                    return Err(describe_file_error(&self.directory.join(name), error));
+                }
+                _ => {}
+            }
+        }
+        Ok(files)
+    }
+
+    pub(super) fn parse_files(&self, files: Files) -> Result<Secrets> {
+        let mut secrets = Secrets { tokens: self.parse_tokens(&files)?, ..Secrets::default() };
+        if self.uses_tls {
+            let (authorities, roots) =
+                self.parse_file(&files, Credentials::AUTHORITY_FILE, |pem| {
+                    let authorities = Certificates::parse(pem)?;
+                    let roots = authorities.build_roots()?;
+                    secrets.connector = Some(build_connector(roots.clone())?);
+                    Ok((authorities, roots))
+                })?;
+            if let Some(hosts) = &self.node_hosts {
+                let name = Credentials::AUTHORITY_FILE;
+                secrets
+                    .expiries
+                    .push((name, self.parse_file(&files, name, |_| authorities.find_expiry())?));
+                let name = Credentials::CERTIFICATE_FILE;
+                let chain = self.parse_file(&files, name, |pem| {
+                    let chain = Certificates::parse(pem)?;
+                    hosts.iter().try_for_each(|host| chain.verify_chain(roots.clone(), host))?;
+                    secrets.expiries.push((name, chain.find_expiry()?));
+                    Ok(chain)
+                })?;
+                secrets.acceptor =
+                    Some(self.parse_file(&files, Credentials::KEY_FILE, |pem| {
+                        chain.build_acceptor(pem)
+                    })?);
+            }
+        }
+        Ok(Secrets { files, ..secrets })
+    }
+
+    /// A node needs both tokens, and a client either.
+    fn parse_tokens(&self, files: &Files) -> Result<Vec<(Access, String)>> {
+        let mut tokens = Vec::new();
+        for (access, name) in [
+            (Access::ReadWrite, Credentials::READ_WRITE_TOKEN_FILE),
+            (Access::ReadOnly, Credentials::READ_ONLY_TOKEN_FILE),
+        ] {
+            let is_last_option = access == Access::ReadOnly && tokens.is_empty();
+            if self.node_hosts.is_some() || is_last_option || files.contains_key(name) {
+                let token =
+                    self.parse_file(files, name, |bytes| parse_token(decode_text(bytes)?))?;
+                tokens.push((access, token));
+            }
+        }
+        let name = Credentials::ACCEPTED_TOKENS_FILE;
+        if files.contains_key(name) {
+            tokens.extend(self.parse_file(files, name, parse_accepted_tokens)?);
+        }
+        let has_other_access = |(access, token): &(Access, String)| {
+            tokens.iter().any(|(other_access, other)| other == token && other_access != access)
+        };
+        if tokens.iter().any(has_other_access) {
+            return Err(describe_file_error(&self.directory, "the two tokens are equal"));
+        }
+        Ok(tokens)
+    }
+
+    fn parse_file<T>(
+        &self,
+        files: &Files,
+        name: &str,
+        parse: impl FnOnce(&[u8]) -> ParseResult<T>,
+    ) -> Result<T> {
+        let bytes = files.get(name).ok_or_else(|| "the file does not exist".into());
+        bytes
+            .and_then(|bytes| parse(bytes))
+            .map_err(|error| describe_file_error(&self.directory.join(name), error))
+    }
+}
+
+fn describe_file_error(path: &Path, error: impl fmt::Display) -> Error {
+    Error::Invalid(format!(
+        "cannot load {}: {error}; `porthold credentials` creates a cluster's credentials",
+        path.display()
+    ))
+}
+
+fn decode_text(bytes: &[u8]) -> ParseResult<&str> {
+    Ok(str::from_utf8(bytes)?.trim_start_matches('\u{feff}').trim())
+}
+
+fn parse_token(token: &str) -> ParseResult<String> {
+    if token.len() < MIN_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Err(
+            format!("a token is at least {MIN_TOKEN_BYTES} printable ASCII characters").into()
+        );
+    }
+    Ok(token.to_owned())
+}
+
+fn parse_accepted_tokens(bytes: &[u8]) -> ParseResult<Vec<(Access, String)>> {
+    let lines = decode_text(bytes)?.lines().map(str::trim).filter(|line| !line.is_empty());
+    let parse_line = |line: &str| match line.split_once(' ') {
+        Some(("read-write", token)) => Ok((Access::ReadWrite, parse_token(token)?)),
+        Some(("read-only", token)) => Ok((Access::ReadOnly, parse_token(token)?)),
+        _ => Err("each line must be `read-write TOKEN` or `read-only TOKEN`".into()),
+    };
+    lines.map(parse_line).collect()
+}

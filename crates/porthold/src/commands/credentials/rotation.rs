@@ -1,0 +1,251 @@
+//! `porthold credentials --rotate`.
+//!
+//! A node with the files of one step works with a node or client that has those of the next, and with any
+//! mix of the two. Each step can be repeated after an interruption.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::net::IpAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use porthold_cluster::{Cluster, write_file};
+use porthold_config::ClusterConfig;
+use porthold_net::Credentials;
+use x509_parser::extensions::GeneralName;
+
+use super::{
+    AUTHORITY_KEY_FILE, CredentialsArguments, create_authority, generate_key, generate_token,
+    issue_certificate,
+};
+use crate::commands::output::print_line;
+use crate::process::refuse;
+
+/// Each access level, as `accepted.tokens` names it, and its file.
+const TOKEN_FILES: [(&str, &str); 2] = [
+    ("read-write", Credentials::READ_WRITE_TOKEN_FILE),
+    ("read-only", Credentials::READ_ONLY_TOKEN_FILE),
+];
+/// Holds the new secrets during a rotation. Like `ca.key`, it stays on the operator's machine.
+pub const PENDING_FILE: &str = "rotation.key";
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum RotationStep {
+    /// Accept new tokens and trust a new authority, beside the old ones
+    Prepare,
+    /// Present the new tokens, and a certificate from the new authority
+    Switch,
+    /// Stop accepting the old tokens and authority
+    Finish,
+}
+
+/// What a rotation replaces the files with.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct NewSecrets {
+    tokens: [String; 2],
+    /// `None` if the cluster has certificates of another issuer, which are then left alone.
+    authority: Option<NewAuthority>,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct NewAuthority {
+    certificate: String,
+    key: String,
+    node_certificate: String,
+    node_key: String,
+}
+
+struct Directory<'a>(&'a Path);
+
+pub async fn rotate_credentials(
+    step: RotationStep,
+    arguments: &CredentialsArguments,
+    path: &Path,
+    hosts: Vec<String>,
+) -> Result<()> {
+    let (cluster, directory) = (Cluster::attach(&arguments.cluster)?, Directory(path));
+    if !path.join(PENDING_FILE).exists() {
+        if step != RotationStep::Prepare {
+            return Err(refuse("no rotation is in progress; start with --rotate prepare"));
+        }
+        let secrets = directory.generate_secrets(&cluster.config(), hosts)?;
+        directory.write_text(PENDING_FILE, &serde_json::to_string(&secrets)?)?;
+    }
+    let secrets: NewSecrets = serde_json::from_str(&directory.read_text(PENDING_FILE)?)
+        .with_context(|| format!("cannot parse {PENDING_FILE}"))?;
+    let (has_started_switch, has_switched) = directory.check_switch(&secrets);
+    match step {
+        RotationStep::Prepare if has_started_switch => {
+            return Err(refuse("the rotation has switched; continue with --rotate finish"));
+        }
+        RotationStep::Prepare => directory.accept_secrets(&secrets)?,
+        RotationStep::Switch => {
+            if !has_started_switch {
+                // It changes nothing unless `prepare` was interrupted.
+                directory.accept_secrets(&secrets)?;
+                check_nodes(&cluster, arguments.force).await?;
+            }
+            directory.present_secrets(&secrets)?;
+        }
+        RotationStep::Finish if !has_switched => return Err(refuse("run --rotate switch first")),
+        RotationStep::Finish => {
+            check_nodes(&cluster, arguments.force).await?;
+            directory.remove_old_secrets(&secrets)?;
+        }
+    }
+    if secrets.authority.is_none() {
+        print_line(format_args!(
+            "There is no {AUTHORITY_KEY_FILE}, so only the tokens are replaced."
+        ));
+    }
+    print_line(match step {
+        RotationStep::Prepare => {
+            "Copy the files to every node, and ca.crt to every client. Then run --rotate switch."
+        }
+        RotationStep::Switch => {
+            "Copy the files to every node, and its token to every client. Then run --rotate finish."
+        }
+        RotationStep::Finish => "Copy the files to every node, and ca.crt to every client.",
+    });
+    print_line(format_args!("{AUTHORITY_KEY_FILE} and {PENDING_FILE} stay on this machine."));
+    Ok(())
+}
+
+async fn check_nodes(cluster: &Cluster, is_forced: bool) -> Result<()> {
+    let mismatches =
+        if is_forced { Vec::new() } else { cluster.list_credential_mismatches().await? };
+    if mismatches.is_empty() {
+        return Ok(());
+    }
+    Err(refuse(format!(
+        "not every node has the previous step's files, so nothing was changed. Copy them, or pass --force to cut those nodes off:\n{}",
+        mismatches.join("\n")
+    )))
+}
+
+impl Directory<'_> {
+    fn read_text(&self, name: &str) -> Result<String> {
+        let path = self.0.join(name);
+        let text =
+            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(text.trim_start_matches('\u{feff}').trim().into())
+    }
+
+    /// Replaces the file `name`, unless it has `text`.
+    fn write_text(&self, name: &str, text: &str) -> Result<()> {
+        if !self.has_text(name, text) {
+            let path = self.0.join(name);
+            write_file(&path, format!("{}\n", text.trim()).as_bytes(), true)?;
+            print_line(format_args!("Wrote {}", path.display()));
+        }
+        Ok(())
+    }
+
+    fn has_text(&self, name: &str, text: &str) -> bool {
+        self.read_text(name).is_ok_and(|actual| actual == text.trim())
+    }
+
+    fn generate_secrets(&self, config: &ClusterConfig, hosts: Vec<String>) -> Result<NewSecrets> {
+        let mut secrets =
+            NewSecrets { tokens: [generate_token(), generate_token()], authority: None };
+        if self.0.join(AUTHORITY_KEY_FILE).exists() {
+            let hosts = BTreeSet::from_iter(hosts.into_iter().chain(self.list_certified_hosts()?));
+            let (authority, node_key) =
+                (create_authority(config, generate_key()?)?, generate_key()?);
+            secrets.authority = Some(NewAuthority {
+                node_certificate: issue_certificate(&Vec::from_iter(hosts), &node_key, &authority)?
+                    .pem(),
+                node_key: node_key.serialize_pem(),
+                certificate: authority.pem(),
+                key: authority.key().serialize_pem(),
+            });
+        }
+        Ok(secrets)
+    }
+
+    /// Returns the hosts of the current certificate, such as a load balancer that `--hosts` once added.
+    fn list_certified_hosts(&self) -> Result<Vec<String>> {
+        let text = self.read_text(Credentials::CERTIFICATE_FILE)?;
+        let (_, pem) = x509_parser::pem::parse_x509_pem(text.as_bytes())?;
+        let certificate = pem.parse_x509()?;
+        let names = certificate
+            .subject_alternative_name()?
+            .into_iter()
+            .flat_map(|names| &names.value.general_names);
+        let format_host = |name: &GeneralName<'_>| match *name {
+            GeneralName::DNSName(host) => Some(host.to_owned()),
+            GeneralName::IPAddress(bytes) => {
+                let address = <[u8; 4]>::try_from(bytes)
+                    .map(IpAddr::from)
+                    .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+                address.ok().map(|address| address.to_string())
+            }
+            _ => None,
+        };
+        Ok(names.filter_map(format_host).collect())
+    }
+
+    /// Returns whether any, and whether all, of the files that `switch` replaces are new.
+    fn check_switch(&self, secrets: &NewSecrets) -> (bool, bool) {
+        let is_new = |(name, text): &(&str, &str)| self.has_text(name, text);
+        let files = secrets.list_presented_files();
+        (files.iter().any(is_new), files.iter().all(is_new))
+    }
+
+    fn accept_secrets(&self, secrets: &NewSecrets) -> Result<()> {
+        // It lists the old tokens too, so that `switch` need not change it together with their files.
+        let accepted = self.read_text(Credentials::ACCEPTED_TOKENS_FILE).unwrap_or_default();
+        let mut lines = BTreeSet::from_iter(accepted.lines().map(str::to_owned));
+        for ((access, name), new_token) in TOKEN_FILES.iter().zip(&secrets.tokens) {
+            lines.extend(
+                [&self.read_text(name)?, new_token].map(|token| format!("{access} {token}")),
+            );
+        }
+        self.write_text(
+            Credentials::ACCEPTED_TOKENS_FILE,
+            &Vec::from_iter(lines).join(
+                "
+",
+            ),
+        )?;
+        let Some(NewAuthority { certificate, .. }) = &secrets.authority else { return Ok(()) };
+        let trusted = self.read_text(Credentials::AUTHORITY_FILE)?;
+        if trusted.contains(certificate.trim()) {
+            return Ok(());
+        }
+        self.write_text(Credentials::AUTHORITY_FILE, &format!("{trusted}\n{certificate}"))
+    }
+
+    fn present_secrets(&self, secrets: &NewSecrets) -> Result<()> {
+        secrets
+            .list_presented_files()
+            .iter()
+            .try_for_each(|(name, text)| self.write_text(name, text))
+    }
+
+    fn remove_old_secrets(&self, secrets: &NewSecrets) -> Result<()> {
+        // A copy of the directory would not carry a deletion.
+        self.write_text(Credentials::ACCEPTED_TOKENS_FILE, "")?;
+        if let Some(authority) = &secrets.authority {
+            self.write_text(Credentials::AUTHORITY_FILE, &authority.certificate)?;
+        }
+        Ok(fs::remove_file(self.0.join(PENDING_FILE))?)
+    }
+}
+
+impl NewSecrets {
+    /// Returns the name and the text of each file that `switch` replaces.
+    fn list_presented_files(&self) -> Vec<(&'static str, &str)> {
+        let tokens =
+            TOKEN_FILES.iter().zip(&self.tokens).map(|((_, name), token)| (*name, &**token));
+        let certificates = self.authority.iter().flat_map(|authority| {
+            [
+                (AUTHORITY_KEY_FILE, &*authority.key),
+                (Credentials::CERTIFICATE_FILE, &authority.node_certificate),
+                (Credentials::KEY_FILE, &authority.node_key),
+            ]
+        });
+        tokens.chain(certificates).collect()
+    }
+}
