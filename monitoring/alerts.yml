@@ -89,11 +89,10 @@ groups:
       - alert: PortholdCacheTooSmall
         expr: >
           (
-            rate(porthold_cache_misses_total[5m]) / rate(porthold_cache_reads_total[5m]) > 0.25
-            or rate(porthold_cache_misses_total[5m]) / rate(porthold_cache_reads_total[5m]) > 0.05
-            and ignoring (size_factor)
-            (rate(porthold_cache_estimated_misses_total{size_factor="4"}[5m]) > 0)
-            < ignoring (size_factor) rate(porthold_cache_misses_total[5m]) / 2
+            rate(porthold_cache_misses_total[5m]) / rate(porthold_cache_reads_total[5m]) > 0.75
+            or rate(porthold_cache_misses_total[5m]) / rate(porthold_cache_reads_total[5m])
+            > ignoring (size_factor) 0.05 + rate(porthold_cache_estimated_misses_total{size_factor="4"}[5m])
+            / ignoring (size_factor) rate(porthold_cache_reads_total[5m])
           ) and rate(porthold_cache_evictions_total[5m]) > 0
         for: 15m
         labels: { severity: info }

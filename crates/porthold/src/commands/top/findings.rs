@@ -13,9 +13,9 @@ use super::row::{
 const SLOW_MEAN: Duration = Duration::from_millis(10);
 const SLOW_APPEND_MEAN: Duration = Duration::from_millis(20);
 const MAX_LAG: Duration = Duration::from_secs(1);
-/// A cache that evicts is too small from the first miss ratio, and from the second if four times its
-/// size would halve that.
-const HIGH_MISS_RATIO: f64 = 0.25;
+/// A cache that evicts is too small if it misses this share of the reads.
+const HIGH_MISS_RATIO: f64 = 0.75;
+/// It also is if four times its size would turn this share of the reads into hits.
 const AVOIDABLE_MISS_RATIO: f64 = 0.05;
 const MAX_NAMED_NODES: usize = 3;
 
@@ -98,11 +98,10 @@ fn find_small_cache(row: &Row<'_>) -> Option<Symptom> {
     let miss_ratio = row.compute_miss_ratio("cache_misses_total")?;
     // A tiny cache has no estimate.
     let estimate = row.compute_miss_ratio(&format_estimate_name("4")).filter(|&ratio| ratio > 0.0);
-    let is_avoidable = estimate.is_some_and(|estimate| estimate < miss_ratio / 2.0);
-    let limit = if is_avoidable { AVOIDABLE_MISS_RATIO } else { HIGH_MISS_RATIO };
+    let is_avoidable = miss_ratio - estimate.unwrap_or(0.0) > AVOIDABLE_MISS_RATIO;
     let mut text = format!("is full and misses {:.0}%", 100.0 * miss_ratio);
     if let Some(estimate) = estimate {
         text += &format!("; four times its size would miss {:.0}%", 100.0 * estimate);
     }
-    (miss_ratio > limit).then_some((miss_ratio, text))
+    (is_avoidable || miss_ratio > HIGH_MISS_RATIO).then_some((miss_ratio, text))
 }

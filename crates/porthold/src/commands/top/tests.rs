@@ -95,7 +95,8 @@ fn names_each_cause_and_no_other() {
     };
     // A cache that is still filling, and one that no affordable size would improve.
     assert_eq!(find_cache_causes(0.0, 90.0, 90.0), "");
-    assert_eq!(find_cache_causes(10.0, 10.0, 9.0), "");
+    assert_eq!(find_cache_causes(10.0, 30.0, 28.0), "");
+    assert!(find_cache_causes(10.0, 99.0, 96.0).starts_with("! cache too small"));
     assert_eq!(
         find_cache_causes(10.0, 10.0, 2.0),
         "! cache too small: replica-0 (is full and misses 10%; four times its size would miss 2%)"
