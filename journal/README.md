@@ -81,6 +81,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [page-fetch-path](design/page-fetch-path.md): The path of a fetch from a compute to a page node.
 - [version-negotiation](design/version-negotiation.md): Both ends exchange protocol versions after TLS.
 - [security-defaults](design/security-defaults.md): Defaults of authentication, TLS and fault injection.
+- [credential-rotation](design/credential-rotation.md): Replacing tokens and certificates without a restart.
 - [tls-handshakes](design/tls-handshakes.md): Limits on TLS handshakes, and peers that have gone.
 - [tls-in-place](design/tls-in-place.md): Records are decrypted in the reader's buffer.
 - [descriptor-budget](design/descriptor-budget.md): File descriptors have a budget.

@@ -163,7 +163,7 @@ pub fn run_payment_worker(arguments: &WorkerArguments) -> Result<()> {
     let mut random = SmallRng::from_os_rng();
     serve_requests(|request| {
         let deadline = Instant::now() + Duration::from_secs(request[0].try_into()?);
-        let period = Duration::from_secs(1) / request[1].try_into()?;
+        let period = Duration::from_secs(1) / u32::try_from(request[1])?;
         let mut scheduled_at = Instant::now() + period.mul_f64(random.random());
         let mut payment_count = 0;
         while scheduled_at.max(Instant::now()) < deadline {
