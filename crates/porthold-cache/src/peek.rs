@@ -14,6 +14,8 @@ use crate::frames::{FrameReader, NullRecorder};
 pub struct FetchEstimate {
     /// The average latency of recent fetches, and the wait in the services' queues.
     pub expected_time: Duration,
+    /// The latency of the fastest recent fetch, or zero before the first.
+    pub min_time: Duration,
     /// How long the slowest of some fetches in flight has taken. It shows an overload before any reply does.
     pub pending_time: Duration,
     /// Whether fetches queue or are late, so that a further one would delay others.
@@ -31,6 +33,7 @@ impl Cache {
         let pending_time = loads.sample_pending_time(priority, now);
         FetchEstimate {
             expected_time: loads.congestion.get_fetch_latency() + wait,
+            min_time: loads.congestion.get_min_latency(),
             pending_time,
             is_congested: !wait.is_zero() || loads.congestion.are_fetches_late(pending_time),
         }

@@ -339,6 +339,7 @@ impl<'a> Connection<'a> {
         let arrival = round_timer.record_arrival(time, now);
         let tagged_arrival =
             self.backlog.as_mut().map_or(arrival, |backlog| backlog.adjust_arrival(arrival, now));
+        tagged_arrival.report_backlog(now);
         self.session.set_arrivals(arrival, tagged_arrival);
     }
 

@@ -1,6 +1,7 @@
 //! Measures how long requests wait for the processor, so that a worker refuses the new work that
 //! it cannot finish in time (invariant 14). See `journal/design/admission.md`.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 /// Input that may be older than this is worth a system call to learn its age.
@@ -17,6 +18,18 @@ const MIN_STANDING_SECONDS: f32 = 0.001;
 const STALL_SECONDS: f32 = 0.3;
 /// What such a stall, and the round after it, can raise the standing wait to.
 const STALL_STANDING_SECONDS: f32 = 0.01;
+
+/// A worker counts as backlogged for this long after a delay that no single stall can cause.
+const BACKLOG_MEMORY: Duration = Duration::from_millis(200);
+
+thread_local! {
+    static BACKLOGGED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Returns whether requests have a long standing wait for the calling thread.
+pub(crate) fn is_worker_backlogged() -> bool {
+    BACKLOGGED_AT.get().is_some_and(|time| time.elapsed() < BACKLOG_MEMORY)
+}
 
 fn compute_growth(seconds: f32) -> f32 {
     (seconds / DOUBLING_SECONDS).exp2()
@@ -110,6 +123,16 @@ pub(crate) struct Arrival {
     pub(crate) time: Instant,
     /// The expected wait in each round.
     pub(crate) delay_seconds: f32,
+}
+
+impl Arrival {
+    /// Makes [`is_worker_backlogged`] account for this turn at `now`.
+    #[inline]
+    pub(crate) fn report_backlog(self, now: Instant) {
+        if self.delay_seconds > STALL_SECONDS / QUERY_DELAY_FACTOR {
+            BACKLOGGED_AT.set(Some(now));
+        }
+    }
 }
 
 /// The tagged requests that one connection's turns have left in its input buffer.
@@ -220,6 +243,20 @@ mod tests {
         let now = start + Duration::from_millis(300);
         let delay_seconds = RoundTimer::new(start).record_arrival(start, now).delay_seconds;
         assert!(delay_seconds * QUERY_DELAY_FACTOR < 0.301, "delay_seconds={delay_seconds}");
+    }
+
+    #[test]
+    fn worker_is_backlogged_by_repeated_long_waits_but_not_by_one_stall() {
+        let mut now = Instant::now();
+        let mut timer = RoundTimer::new(now);
+        for expected in [false, true] {
+            let arrived_at = now;
+            timer.start_round(now);
+            now += Duration::from_millis(300);
+            timer.record_arrival(arrived_at, now).report_backlog(now);
+            timer.finish_round(now);
+            assert_eq!(is_worker_backlogged(), expected);
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 
 use crate::health::Availability;
 use crate::hit_rate::is_sampled;
-use crate::link::{Link, LinkContext, run_link};
+use crate::link::{Counter, Link, LinkContext, run_link};
 use crate::network::{PeerNetwork, WorkerSet};
 use crate::read_queue::Read;
 use crate::shared_timer::SharedTimer;
@@ -176,14 +176,20 @@ impl CopySource for PeerSource {
         }
         // A short interruption must not let a peer's pages displace this replica's own.
         let availability = self.find_link(page).map(|link| link.get_availability());
-        matches!(availability, Some(Availability::AllPages | Availability::Interrupted))
+        !matches!(availability, None | Some(Availability::SampledPages | Availability::Distant))
     }
 
     fn may_contain(&self, page: PageId) -> bool {
-        match self.find_link(page).map(|link| link.get_availability()) {
-            Some(Availability::AllPages) => true,
-            Some(Availability::SampledPages) => is_sampled(page),
-            Some(Availability::Interrupted | Availability::Distant) | None => false,
-        }
+        let counter = match self.find_link(page).map(|link| link.get_availability()) {
+            None => return false,
+            Some(Availability::AllPages) => return true,
+            Some(Availability::SampledPages) => return is_sampled(page),
+            Some(Availability::Silent) => Counter::SilentBypasses,
+            Some(Availability::Failing) => Counter::FailingBypasses,
+            Some(Availability::Backlogged) => Counter::BackloggedBypasses,
+            Some(Availability::Distant) => Counter::DistantBypasses,
+        };
+        self.client.context.counters.increment(counter);
+        false
     }
 }

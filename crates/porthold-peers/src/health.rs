@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use porthold_cache::FetchEstimate;
 use tokio::time::Instant;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
@@ -17,7 +18,7 @@ const MAX_RELATIVE_LATENCY: f64 = 2.0;
 /// A distant peer is used again once its round trip is under this share of a fetch.
 const NEAR_RELATIVE_LATENCY: f64 = 0.8;
 /// A peer that waits for a CPU at times is not distant. So one is only if this many round trips in a row have
-/// each taken at least this share of a fetch.
+/// each taken at least this share of an average fetch, and been no nearer than the fastest.
 const DISTANT_RUN_LENGTH: u32 = 32;
 const FAST_RELATIVE_LATENCY: f64 = 0.25;
 const MAX_FAILURE_RATE: f64 = 0.5;
@@ -28,15 +29,19 @@ pub(crate) enum Availability {
     AllPages,
     /// The peer rarely hits. It gets only the reads from which it tells whether that has changed.
     SampledPages,
-    /// None, because the peer is silent or unreachable, or most reads fail.
-    Interrupted,
+    /// None, because the peer is silent or unreachable.
+    Silent,
+    /// None, because most reads fail.
+    Failing,
+    /// None, because either replica needs its CPU time for its own queries, and a fetch takes less of it.
+    Backlogged,
     /// None, because the peer is no nearer than the page service.
     Distant,
 }
 
 /// The number of a client's open connections that have each [`Availability`].
 #[derive(Default)]
-pub(crate) struct AvailabilityCounts([AtomicUsize; 4]);
+pub(crate) struct AvailabilityCounts([AtomicUsize; Availability::Distant as usize + 1]);
 
 impl AvailabilityCounts {
     /// Counts a connection as `new` instead of `old`. A closed one is `None`.
@@ -72,6 +77,7 @@ pub(crate) struct Health {
     /// Set from a fetch of the peer that was late to the next page that it has fetched. Only its hits are
     /// then waited for.
     pub is_stuck: bool,
+    pub is_backlogged: bool,
     pub rarely_hits: bool,
     probe_interval: Duration,
     probed_at: Instant,
@@ -85,6 +91,7 @@ impl Health {
             slow_run_length: 0,
             is_distant: false,
             is_stuck: false,
+            is_backlogged: false,
             is_silent: false,
             rarely_hits: false,
             probe_interval: MIN_PROBE_INTERVAL,
@@ -95,8 +102,12 @@ impl Health {
     pub fn get_availability(&self) -> Availability {
         if self.is_distant {
             Availability::Distant
-        } else if self.is_silent || self.failure_rate > MAX_FAILURE_RATE {
-            Availability::Interrupted
+        } else if self.is_silent {
+            Availability::Silent
+        } else if self.failure_rate > MAX_FAILURE_RATE {
+            Availability::Failing
+        } else if self.is_backlogged {
+            Availability::Backlogged
         } else if self.rarely_hits {
             Availability::SampledPages
         } else {
@@ -104,18 +115,19 @@ impl Health {
         }
     }
 
-    /// Records that a frame was acknowledged after `round_trip`, while a fetch takes `fetch_time`.
+    /// Records that a frame was acknowledged after `round_trip`, while a fetch had `estimate`.
     pub fn record_round_trip(
         &mut self,
         round_trip: Duration,
-        fetch_time: Duration,
+        estimate: FetchEstimate,
         is_probe: bool,
     ) {
-        let ratio = round_trip.div_duration_f64(fetch_time).min(MAX_RELATIVE_LATENCY);
+        let ratio = round_trip.div_duration_f64(estimate.expected_time).min(MAX_RELATIVE_LATENCY);
         let weight = if is_probe { PROBE_WEIGHT } else { SAMPLE_WEIGHT };
         self.relative_latency += weight * (ratio - self.relative_latency);
         let limit = if self.is_distant { NEAR_RELATIVE_LATENCY } else { 1.0 };
-        let is_fast = ratio < FAST_RELATIVE_LATENCY;
+        let is_fast = ratio < FAST_RELATIVE_LATENCY
+            || round_trip < estimate.min_time.mul_f64(NEAR_RELATIVE_LATENCY);
         self.slow_run_length = if is_fast { 0 } else { self.slow_run_length.saturating_add(1) };
         self.is_distant =
             self.relative_latency >= limit && self.slow_run_length >= DISTANT_RUN_LENGTH;
@@ -131,7 +143,8 @@ impl Health {
 
     /// Returns when to send a probe, if the link needs one and has no unacknowledged frame.
     pub fn get_probe_time(&self) -> Option<Instant> {
-        let is_bypassed = self.is_distant || self.failure_rate > MAX_FAILURE_RATE;
+        let is_bypassed =
+            self.is_distant || self.is_backlogged || self.failure_rate > MAX_FAILURE_RATE;
         is_bypassed.then_some(self.probed_at + self.probe_interval)
     }
 

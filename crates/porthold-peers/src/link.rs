@@ -52,6 +52,14 @@ porthold_core::define_counters! {
     ConnectionFailures => "peer_connection_failures_total",
     /// Images dropped because they could not prove their history.
     UnprovedImages => "peer_unproved_images_total",
+    /// Misses that bypassed an owner that was silent or unreachable.
+    SilentBypasses => "peer_silent_bypasses_total",
+    /// Misses that bypassed an owner of which most reads failed.
+    FailingBypasses => "peer_failing_bypasses_total",
+    /// Misses that bypassed an owner because its queries, or this replica's, queued for the CPU.
+    BackloggedBypasses => "peer_backlogged_bypasses_total",
+    /// Misses that bypassed an owner that was no nearer than the page service.
+    DistantBypasses => "peer_distant_bypasses_total",
 }
 
 impl LinkContext {
@@ -150,7 +158,7 @@ pub(crate) async fn run_link(
         if driver.has_received_image {
             reconnect_delay = MIN_RECONNECT_DELAY;
         }
-        link.set_availability(Availability::Interrupted);
+        link.set_availability(Availability::Silent);
         let mut reads = driver.queue.take_all_reads();
         {
             let mut arrivals = link.arrivals.lock();
@@ -362,11 +370,13 @@ impl<'a> Driver<'a> {
         let was_silent = std::mem::take(&mut self.health.is_silent);
         let was_stuck = self.health.is_stuck;
         self.health.rarely_hits = header.rarely_hits;
+        self.health.is_backlogged = !estimate.is_congested
+            && (header.is_backlogged || self.context.network.is_worker_backlogged());
         if header.is_acknowledgement {
             let describe_excess = || Error::Corrupt("a peer acknowledged no frame".into());
             let sent_frame = self.queue.acknowledge_frame(now).ok_or_else(describe_excess)?;
             let round_trip = now - sent_frame.sent_at;
-            self.health.record_round_trip(round_trip, estimate.expected_time, sent_frame.is_probe);
+            self.health.record_round_trip(round_trip, estimate, sent_frame.is_probe);
         }
         let mut results = SmallVec::<[_; 8]>::new();
         let result = self.decode_replies(frame, header, &mut results);

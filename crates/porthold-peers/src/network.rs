@@ -23,6 +23,11 @@ pub trait PeerNetwork: Send + Sync + 'static {
         true
     }
 
+    /// Returns whether this compute's own queries have a standing queue for the calling thread.
+    fn is_worker_backlogged(&self) -> bool {
+        false
+    }
+
     /// Opens an authenticated connection to the [`PeerServer`](crate::PeerServer) of a replica of the same
     /// database and incarnation (invariant 17). The caller bounds the wait.
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>>;

@@ -179,9 +179,10 @@ impl<'a> Session<'a> {
 
     fn begin_reply_frame(&mut self, is_acknowledgement: bool) -> usize {
         let rarely_hits = self.server.hit_rate.lock().rarely_hits();
+        let is_backlogged = self.server.client.context.network.is_worker_backlogged();
         let output = self.connection.get_output();
         let offset = begin_frame(output);
-        PeerReplyHeader { is_acknowledgement, rarely_hits }.encode(output);
+        PeerReplyHeader { is_acknowledgement, rarely_hits, is_backlogged }.encode(output);
         offset
     }
 

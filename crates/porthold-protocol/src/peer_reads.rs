@@ -8,7 +8,7 @@
 //! |---|---|
 //! | Request header | `u64` `clock_micros` |
 //! | Request | `u64` id, page, `min_lsn` and `max_lsn`; `u32` timeout in microseconds; `u8` priority; `u8` `may_fetch` |
-//! | Reply header | `u8` `is_acknowledgement`; `u8` `rarely_hits` |
+//! | Reply header | `u8` `is_acknowledgement`; `u8` `rarely_hits`; `u8` `is_backlogged` |
 //! | Reply | `u64` id; `u8` 0 for an image, 1 if the page is absent, or 2 for a refusal |
 //! | Image | `u64` page, `page_lsn`, `through_lsn` and epoch id; `u32` length; the bytes |
 
@@ -60,6 +60,9 @@ pub struct PeerReplyHeader {
     pub is_acknowledgement: bool,
     /// Whether the server has so few of the requested pages that asking it loses time.
     pub rarely_hits: bool,
+    /// Whether the server's own queries queue for the CPU, so that it should be asked only in an overload of the
+    /// page service.
+    pub is_backlogged: bool,
 }
 
 /// How a request ended.
@@ -146,13 +149,16 @@ impl PeerRequest {
 impl PeerReplyHeader {
     /// Appends the header to `output`.
     pub fn encode(self, output: &mut BytesMut) {
-        output.put_slice(&[self.is_acknowledgement.into(), self.rarely_hits.into()]);
+        output.put_slice(
+            &[self.is_acknowledgement, self.rarely_hits, self.is_backlogged].map(u8::from),
+        );
     }
 
     /// Removes a header from the start of `input`.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
-        let [is_acknowledgement, rarely_hits] = take_array(input)?.map(|byte| byte != 0);
-        Ok(Self { is_acknowledgement, rarely_hits })
+        let [is_acknowledgement, rarely_hits, is_backlogged] =
+            take_array(input)?.map(|byte| byte != 0);
+        Ok(Self { is_acknowledgement, rarely_hits, is_backlogged })
     }
 }
 
@@ -249,7 +255,11 @@ mod tests {
                 may_fetch: flag,
             };
             check_round_trip(request, PeerRequest::encode, PeerRequest::decode);
-            let header = PeerReplyHeader { is_acknowledgement: flag, rarely_hits: !flag };
+            let header = PeerReplyHeader {
+                is_acknowledgement: flag,
+                rarely_hits: !flag,
+                is_backlogged: flag,
+            };
             check_round_trip(header, |it, output| it.encode(output), PeerReplyHeader::decode);
         }
         let image = PageImage {

@@ -29,6 +29,7 @@ use crate::remote_relays::{describe_closed, open_channel};
 use crate::world::{World, format_node_name};
 
 const MEMBERSHIP_CHANGE_PROBABILITY: f64 = 0.01;
+const BACKLOG_PROBABILITY: f64 = 0.01;
 const MEMBER_PROBABILITY: f64 = 0.85;
 const HANDOVER_PROBABILITY: f64 = 0.2;
 
@@ -122,6 +123,10 @@ impl PeerNetwork for RemotePeers {
     fn find_previous_owner(&self, page: PageId) -> Option<usize> {
         let has_handover = self.link.context.draw_bool(HANDOVER_PROBABILITY);
         self.find_other_member(page, |index| has_handover && index != self.node_index)
+    }
+
+    fn is_worker_backlogged(&self) -> bool {
+        self.link.context.draw_fault("peers.backlog", BACKLOG_PROBABILITY)
     }
 
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>> {

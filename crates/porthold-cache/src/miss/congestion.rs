@@ -40,6 +40,10 @@ impl Congestion {
             > 2.0 * self.min_latency_seconds + LATE_SECONDS
     }
 
+    pub(crate) fn get_min_latency(&self) -> Duration {
+        Duration::try_from_secs_f64(self.min_latency_seconds).unwrap_or_default()
+    }
+
     pub(crate) fn get_fetch_latency(&self) -> Duration {
         Duration::from_secs_f64(self.latency_seconds)
     }

@@ -71,6 +71,10 @@ impl PeerNetwork for AdminPorts {
         self.pages.get_applied_lsn(page).is_some()
     }
 
+    fn is_worker_backlogged(&self) -> bool {
+        crate::queue_delay::is_worker_backlogged()
+    }
+
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>> {
         Box::pin(async move {
             let permit = self.connection_permits.clone().try_acquire_owned().map_err(|_| {

@@ -66,3 +66,26 @@ async fn near_owner_that_often_waits_for_a_cpu_is_not_bypassed() {
 
     assert_eq!(reader.count_fetches(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_either_replica_sends_misses_to_the_page_service_unless_that_is_congested() {
+    for is_owner_backlogged in [true, false] {
+        let fleet = Fleet::new();
+        let owner = fleet.start_owner(0).await;
+        let reader = fleet.start_reader(1).await;
+        let backlogged_view = if is_owner_backlogged { &owner.view } else { &reader.view };
+
+        *backlogged_view.is_backlogged.lock() = true;
+        assert_eq!(count_peer_reads(&reader, 0..80).await, 8);
+        assert_eq!(reader.get_metric("peer_backlogged_bypasses_total"), 72);
+
+        *backlogged_view.is_backlogged.lock() = false;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(count_peer_reads(&reader, 80..160).await, 80);
+
+        *backlogged_view.is_backlogged.lock() = true;
+        reader.pages.gates().requests.set_delay(30 * FETCH_DELAY);
+        count_peer_reads(&reader, 160..320).await;
+        assert_eq!(count_peer_reads(&reader, 320..400).await, 80);
+    }
+}

@@ -53,6 +53,7 @@ pub struct View {
     pub previous_owner: Mutex<Option<usize>>,
     /// Whether the replica knows that it cannot reach the page service.
     pub is_cut_off: Mutex<bool>,
+    pub is_backlogged: Mutex<bool>,
 }
 
 impl PeerNetwork for View {
@@ -69,6 +70,10 @@ impl PeerNetwork for View {
 
     fn can_fetch_page(&self, _page: PageId) -> bool {
         !*self.is_cut_off.lock()
+    }
+
+    fn is_worker_backlogged(&self) -> bool {
+        *self.is_backlogged.lock()
     }
 
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>> {
