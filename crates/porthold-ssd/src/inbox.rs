@@ -120,6 +120,10 @@ impl Inbox {
         self.must_clear
     }
 
+    pub fn has_candidates(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
     pub fn push_changes(&mut self, changes: &[Change<'_>]) {
         for &change in changes {
             let record_bytes = match change {

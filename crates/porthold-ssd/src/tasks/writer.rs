@@ -188,8 +188,11 @@ async fn wait_for_other_writes(context: &Context) {
     loop {
         context.has_writes.notify_waiters();
         sleep(FLUSH_POLL_INTERVAL).await;
+        let has_candidates = context.shared.update_inbox(|inbox| inbox.has_candidates());
         let store = context.lock_store();
-        if !(store.has_unwritten_images() || store.has_spills()) || Instant::now() >= deadline {
+        if !(has_candidates || store.has_unwritten_images() || store.has_spills())
+            || Instant::now() >= deadline
+        {
             break;
         }
     }

@@ -27,6 +27,7 @@ mod readiness;
 mod relays;
 mod restored_history;
 mod rotation;
+mod ssd_tier;
 mod status;
 mod unavailable_pages;
 mod units;
