@@ -150,13 +150,15 @@ pub(super) async fn write_journal(
         };
         if flush.is_some() {
             wait_for_other_writes(&context).await;
-            context.lock_store().update_journal_start();
         }
         let should_sync = flush.is_some() || synced_at.elapsed() >= interval * SYNC_INTERVAL_COUNT;
         let start = {
             let mut store = context.lock_store();
             store.budget.refill_tokens(Instant::now());
             store.seal_block(should_sync);
+            if flush.is_some() {
+                store.update_journal_start();
+            }
             store.get_journal_start()
         };
         write_blocks(&context).await;
