@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{Deadline, LogBatch, Lsn, PageId};
+use smallvec::SmallVec;
 use tokio::sync::{SetOnce, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -230,20 +231,20 @@ impl AppendQueue {
     pub fn copy_records(&self, start_lsn: Lsn, output: &mut Vec<u8>) {
         let pending = self.batches.iter().flat_map(|it| [&it.sent_bytes[..], &it.bytes[..]]);
         let chunks = self.retained_records.iter().map(|records| &records[..]).chain(pending);
-        let start_index = output.len();
-        output.resize(start_index + (self.end_lsn.0 - start_lsn.0) as usize, 0);
-        // Copying from the end visits only the chunks that are needed.
-        let mut rest = &mut output[start_index..];
+        // Starting from the end visits only the chunks that are needed.
+        let mut missing_bytes = (self.end_lsn.0 - start_lsn.0) as usize;
+        output.reserve(missing_bytes);
+        let mut parts = SmallVec::<[&[u8]; 16]>::new();
         for chunk in chunks.rev() {
-            let length = chunk.len().min(rest.len());
-            let (earlier, target) = rest.split_at_mut(rest.len() - length);
-            target.copy_from_slice(&chunk[chunk.len() - length..]);
-            rest = earlier;
-            if rest.is_empty() {
+            let length = chunk.len().min(missing_bytes);
+            parts.push(&chunk[chunk.len() - length..]);
+            missing_bytes -= length;
+            if missing_bytes == 0 {
                 break;
             }
         }
-        assert!(rest.is_empty(), "start_lsn={start_lsn} is below the retained records");
+        assert!(missing_bytes == 0, "start_lsn={start_lsn} is below the retained records");
+        parts.iter().rev().for_each(|part| output.extend_from_slice(part));
     }
 
     /// Removes the oldest batch, which must be durable and published.

@@ -68,8 +68,7 @@ impl EmbeddedWriteLock {
 
     fn add_records(&mut self) {
         let start_lsn = self.cursor.get_start_lsn();
-        let records = std::mem::take(&mut self.cursor.records).into();
-        let result = Arc::make_mut(&mut self.changes).add_records(start_lsn, &records);
+        let result = Arc::make_mut(&mut self.changes).add_records(start_lsn, &self.cursor.records);
         result.expect("the sequencer's records are valid");
     }
 

@@ -89,8 +89,7 @@ impl Call {
                 event == LockEvent::Near && session.prefetch_records(&mut cursor)
             };
             if has_records {
-                let records = Bytes::copy_from_slice(&cursor.records);
-                Arc::make_mut(&mut changes).add_records(cursor.get_start_lsn(), &records)?;
+                Arc::make_mut(&mut changes).add_records(cursor.get_start_lsn(), &cursor.records)?;
             }
             if let Some(start) = start {
                 return Ok(LockGrant::new(start, changes.get_start_lsn(), &mut changes));

@@ -82,7 +82,7 @@ impl Session<'_> {
                 biased;
                 event = poll_fn(|context| self.lock.poll_event(context)), if is_waiting => {
                     match event {
-                        LockEvent::Near => self.send_records()?,
+                        LockEvent::Near => self.send_records().await?,
                         LockEvent::Offer => self.try_grant()?,
                     }
                 }
@@ -174,9 +174,14 @@ impl Session<'_> {
         }
     }
 
-    fn send_records(&mut self) -> Result<()> {
+    async fn send_records(&mut self) -> Result<()> {
         // While the cores are busy, an early wake-up only adds work.
-        if Spin::start().is_none() || !self.lock.prefetch_records(&mut self.cursor) {
+        if Spin::start().is_none() {
+            return Ok(());
+        }
+        // The grant that has advanced this waiter is sent first.
+        tokio::task::yield_now().await;
+        if !self.lock.prefetch_records(&mut self.cursor) {
             return Ok(());
         }
         let start_lsn = self.cursor.get_start_lsn();

@@ -26,6 +26,8 @@ use crate::{Compute, hash_commit_id};
 
 /// The most bytes that one call reads into a [`RecordCursor`].
 pub const MAX_GRANT_RECORD_BYTES: usize = MAX_GRANT_PENDING_BYTES + MAX_RETAINED_BYTES;
+/// The memory that a cursor keeps for reuse.
+const MAX_SPARE_RECORD_BYTES: usize = 128 << 10;
 
 /// Which records a writer lacks, and the buffer that receives them.
 #[derive(Debug, Default)]
@@ -51,6 +53,7 @@ impl RecordCursor {
         let first_lsn = self.replica_lsn.unwrap_or(queue.durable_lsn);
         let first_lsn = first_lsn.clamp(queue.get_retained_lsn(), queue.durable_lsn);
         self.records.clear();
+        self.records.shrink_to(MAX_SPARE_RECORD_BYTES);
         queue.copy_records(self.end_lsn.clamp(first_lsn, queue.end_lsn), &mut self.records);
         self.end_lsn = queue.end_lsn;
     }

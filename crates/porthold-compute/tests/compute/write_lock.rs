@@ -26,7 +26,7 @@ fn encode_write(page: u64, value: i64) -> Vec<u8> {
 fn acquire_and_read_pending(session: &mut LockSession, page: u64) -> Option<i64> {
     let (mut cursor, mut changes) = (RecordCursor::default(), PendingChanges::default());
     let start = session.try_acquire(&mut cursor).unwrap().unwrap();
-    changes.add_records(cursor.get_start_lsn(), &cursor.records.into()).unwrap();
+    changes.add_records(cursor.get_start_lsn(), &cursor.records).unwrap();
     let mut bytes = [0; 8];
     changes.apply_to_slice(start.durable_lsn, PageId(page), 0, &mut bytes)?;
     Some(i64::from_le_bytes(bytes))

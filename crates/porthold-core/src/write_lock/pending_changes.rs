@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::{Error, Lsn, PageId, PageRange, PatchRedo, PatchView, Record, Redo, Result};
+
+/// The memory that is kept for reuse after a large commit.
+const MAX_SPARE_BYTES: usize = 128 << 10;
 
 /// Consecutive records of one primary, of which the last may not be durable.
 ///
@@ -19,6 +21,8 @@ pub struct PendingChanges {
     last_indexes: FxHashMap<PageId, usize>,
     /// In the order of their LSNs.
     patches: Vec<PagePatch>,
+    /// The encodings of `patches`, in order.
+    patch_bytes: Vec<u8>,
     discards: Vec<(Lsn, PageRange)>,
 }
 
@@ -28,7 +32,8 @@ struct PagePatch {
     page: PageId,
     /// The same page's previous entry.
     previous_index: Option<usize>,
-    bytes: Bytes,
+    /// Its part of `patch_bytes`.
+    range: Range<usize>,
 }
 
 impl PendingChanges {
@@ -47,15 +52,17 @@ impl PendingChanges {
     /// # Errors
     ///
     /// [`Error::Corrupt`] if a record is truncated or damaged. Those before it have been added.
-    pub fn add_records(&mut self, start_lsn: Lsn, records: &Bytes) -> Result<()> {
+    pub fn add_records(&mut self, start_lsn: Lsn, records: &[u8]) -> Result<()> {
         if start_lsn != self.end_lsn {
             self.last_indexes.clear();
             self.patches.clear();
+            self.patch_bytes.clear();
+            self.patch_bytes.shrink_to(MAX_SPARE_BYTES);
             self.discards.clear();
             self.start_lsn = start_lsn;
             self.end_lsn = start_lsn;
         }
-        let mut rest = &records[..];
+        let mut rest = records;
         while !rest.is_empty() {
             let (record, length) = Record::decode(rest)?;
             rest = &rest[length..];
@@ -65,15 +72,17 @@ impl PendingChanges {
             let Record::Commit(commit) = record else { continue };
             self.discards.extend(commit.discards().map(|range| (lsn, range)));
             for (page, patch) in commit.pages() {
-                self.push_patch(lsn, page, records.slice_ref(patch));
+                let start = self.patch_bytes.len();
+                self.patch_bytes.extend_from_slice(patch);
+                self.push_patch(lsn, page, start..self.patch_bytes.len());
             }
         }
         Ok(())
     }
 
-    fn push_patch(&mut self, lsn: Lsn, page: PageId, bytes: Bytes) {
+    fn push_patch(&mut self, lsn: Lsn, page: PageId, range: Range<usize>) {
         let previous_index = self.last_indexes.insert(page, self.patches.len());
-        self.patches.push(PagePatch { lsn, page, previous_index, bytes });
+        self.patches.push(PagePatch { lsn, page, previous_index, range });
     }
 
     /// Allows the changes through `lsn` to be freed, which happens once they are the majority.
@@ -87,8 +96,10 @@ impl PendingChanges {
         let kept_patches = self.patches.split_off(retired_count);
         self.patches.clear();
         self.last_indexes.clear();
-        for PagePatch { lsn, page, bytes, .. } in kept_patches {
-            self.push_patch(lsn, page, bytes);
+        let freed_bytes = kept_patches.first().map_or(self.patch_bytes.len(), |it| it.range.start);
+        self.patch_bytes.drain(..freed_bytes);
+        for PagePatch { lsn, page, range, .. } in kept_patches {
+            self.push_patch(lsn, page, range.start - freed_bytes..range.end - freed_bytes);
         }
     }
 
@@ -114,8 +125,9 @@ impl PendingChanges {
     /// Returns true if one change above `after_lsn` replaces all of `range` in `page`, so that
     /// [`Self::apply_to_slice`] needs no snapshot for it.
     pub fn overwrites_range(&self, after_lsn: Lsn, page: PageId, range: Range<usize>) -> bool {
-        let is_overwriting =
-            |patch: &PagePatch| PatchRedo.overwrites_range(&patch.bytes, range.clone());
+        let is_overwriting = |patch: &PagePatch| {
+            PatchRedo.overwrites_range(&self.patch_bytes[patch.range.clone()], range.clone())
+        };
         self.list_patches(after_lsn, page).any(is_overwriting)
             || self.find_last_discard(after_lsn, page).is_some()
     }
@@ -135,10 +147,11 @@ impl PendingChanges {
         }
         // A record's discards precede its patches.
         let is_after_discard = |patch: &&PagePatch| Some(patch.lsn) >= discard_lsn;
-        let patches: smallvec::SmallVec<[_; 32]> =
+        let patches: smallvec::SmallVec<[_; 64]> =
             self.list_patches(after_lsn, page).take_while(is_after_discard).collect();
         for patch in patches.iter().rev() {
-            PatchView::from_validated(&patch.bytes).apply_to_slice(offset, slice);
+            PatchView::from_validated(&self.patch_bytes[patch.range.clone()])
+                .apply_to_slice(offset, slice);
         }
         patches.first().map(|patch| patch.lsn).or(discard_lsn)
     }
@@ -155,7 +168,7 @@ mod tests {
     type Pages = [[u8; PAGE_SIZE]; PAGE_COUNT];
 
     /// Changes `pages` at random, and returns the record and the pages that it changes.
-    fn create_record(pages: &mut Pages, random: &mut StdRng) -> (Bytes, Vec<usize>) {
+    fn create_record(pages: &mut Pages, random: &mut StdRng) -> (Vec<u8>, Vec<usize>) {
         let (discarded, written) =
             (random.random_range(0..8 * PAGE_COUNT), random.random_range(0..PAGE_COUNT));
         let (mut discards, mut changed) = (Vec::new(), vec![written]);
@@ -170,7 +183,7 @@ mod tests {
         patch.write(offset, &bytes);
         let patches = [(PageId(written as u64), patch.view())];
         encode_commit(&mut record, CommitId::default(), 0, &discards, patches);
-        (record.into(), changed)
+        (record, changed)
     }
 
     #[test]

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bytes::Bytes;
 use porthold_core::{Error, HoldStart, Lsn, PendingChanges, Result, Spin};
 use porthold_protocol::resp::attach::Purpose;
 use porthold_protocol::write_lock::{LockReply, LockRequest};
@@ -245,7 +244,7 @@ impl Channel {
         Ok(())
     }
 
-    fn add_records(&mut self, start_lsn: Lsn, records: &Bytes) -> Result<()> {
+    fn add_records(&mut self, start_lsn: Lsn, records: &[u8]) -> Result<()> {
         Arc::make_mut(&mut self.changes).add_records(start_lsn, records)
     }
 }

@@ -112,7 +112,6 @@ impl Connection {
             {
                 return Ok(Some(body));
             }
-            // Records keep their buffer alive, so each is copied into one of its own size.
             self.chunk.clear();
             self.chunk.reserve(RECEIVE_BYTES);
             match recv(&self.shared.socket, spare_capacity(&mut self.chunk), RecvFlags::empty()) {
