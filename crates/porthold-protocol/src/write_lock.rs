@@ -216,6 +216,16 @@ impl<'a> LockRequest<'a> {
 }
 
 impl LockReply {
+    /// Returns whether `body` encodes [`Self::Grant`].
+    pub fn is_grant(body: &[u8]) -> bool {
+        body.first() == Some(&GRANT)
+    }
+
+    /// Returns whether `body` encodes [`Self::Records`].
+    pub fn announces_grant(body: &[u8]) -> bool {
+        body.first() == Some(&RECORDS)
+    }
+
     /// Returns the body of the message's frame.
     pub fn encode(&self) -> Bytes {
         let encode_error = |error: &Error| wire::Error::from(error.clone()).encode_to_vec();

@@ -1,19 +1,18 @@
-//! Carries writers' messages: over a writer's own socket, and over a connection that many share.
+//! A writer's messages inside a node, and on the connection that a replica's writers share.
 
 use std::collections::HashMap;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
+use futures::StreamExt;
 use futures::stream::{self, BoxStream, SelectAll};
-use futures::{SinkExt, StreamExt};
 use porthold_core::{Error, MAX_COMMIT_TICKET_COUNT};
 use porthold_net::FramedConnection;
 use porthold_protocol::frame::{FrameCodec, begin_frame, end_frame};
-use porthold_protocol::write_lock::{LockReply, MAX_REPLY_BYTES, MAX_REQUEST_BYTES};
+use porthold_protocol::write_lock::{LockReply, MAX_REPLY_BYTES};
 use tokio::io::AsyncWriteExt;
-use tokio::net::UnixStream;
 use tokio::sync::mpsc;
-use tokio_util::codec::{FramedRead, FramedWrite};
+use tokio_util::codec::FramedRead;
 
 /// Further requests wait in their socket.
 const REQUEST_QUEUE_LENGTH: usize = 16;
@@ -39,34 +38,6 @@ impl Link {
     pub fn close_with_error(self, error: Error) {
         // The writer may have left.
         let _ = self.sender.try_send(LockReply::Closing(error).encode());
-    }
-}
-
-/// Copies between a writer's socket and its `link`, until either ends.
-pub(super) async fn connect_socket(mut socket: UnixStream, link: Link) -> io::Result<()> {
-    let Link { sender, mut receiver } = link;
-    let (input, output) = socket.split();
-    let codec = FrameCodec { max_body_bytes: MAX_REQUEST_BYTES };
-    let (mut input, mut output) = (FramedRead::new(input, codec), FramedWrite::new(output, codec));
-    let copy_requests = async {
-        while let Some(request) = input.next().await.transpose()? {
-            if sender.send(request).await.is_err() {
-                // The last reply says why.
-                std::future::pending::<()>().await;
-            }
-        }
-        Ok(())
-    };
-    let copy_replies = async {
-        while let Some(reply) = receiver.recv().await {
-            output.send(&reply[..]).await?;
-        }
-        Ok(())
-    };
-    tokio::select! {
-        biased;
-        result = copy_replies => result,
-        result = copy_requests => result,
     }
 }
 

@@ -4,9 +4,10 @@
 //! admin port unchanged, over one connection. All of it runs on one thread, which starts with the first
 //! writer, so that a hand-over wakes no thread of the node and no read delays it.
 
+mod contention;
 mod link;
 mod session;
-mod spinner;
+mod socket;
 
 use std::io;
 use std::sync::Arc;
@@ -28,9 +29,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::link::{Link, Side, connect_socket, share_connection};
+use self::contention::Contention;
+use self::link::{Link, Side, share_connection};
 use self::session::serve_writer;
-use self::spinner::Spinner;
+use self::socket::connect_socket;
 use crate::peers::membership::Membership;
 
 /// New writers that wait for the connection to the primary. Further ones wait for room.
@@ -41,17 +43,22 @@ const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A node's part in the write lock. Dropping it closes every writer's connection.
 pub(crate) struct LockService {
-    state: Arc<State>,
-    /// The thread, and the queue of the writers that it forwards.
-    thread: Mutex<Option<(Workers, mpsc::Sender<Link>)>>,
+    compute: Compute,
+    membership: Arc<Membership>,
+    transport: Transport,
+    identity: DatabaseIdentity,
+    thread: Mutex<Option<(Workers, Arc<State>)>>,
 }
 
+/// What the tasks of the lock's thread share.
 struct State {
     compute: Compute,
     membership: Arc<Membership>,
     transport: Transport,
     identity: DatabaseIdentity,
-    spinner: Spinner,
+    runtime: Handle,
+    contention: Contention,
+    forwarded_writers: mpsc::Sender<Link>,
 }
 
 impl LockService {
@@ -60,33 +67,40 @@ impl LockService {
         compute: Compute,
         membership: Arc<Membership>,
     ) -> Self {
-        let state = State {
+        Self {
             compute,
             membership,
             transport: context.transport.clone_without_redirects(),
             identity: context.cluster.get_identity(),
-            spinner: Spinner::default(),
-        };
-        Self { state: Arc::new(state), thread: Mutex::new(None) }
+            thread: Mutex::new(None),
+        }
     }
 
-    /// Returns the thread's runtime and its queue of forwarded writers, and starts it if necessary.
-    fn start_thread(&self) -> io::Result<(Handle, mpsc::Sender<Link>)> {
+    /// Returns the state of the lock's thread, and starts that if necessary.
+    fn start_thread(&self) -> io::Result<Arc<State>> {
         let mut thread = self.thread.lock();
-        if thread.is_none() {
-            let workers = Workers::start("write-lock", 1, &[])?;
-            let (sender, receiver) = mpsc::channel(FORWARDING_QUEUE_LENGTH);
-            let runtime = workers.list_runtimes().remove(0);
-            let state = self.state.clone();
-            runtime.spawn(async move {
-                unpin_thread();
-                state.spinner.run().await;
-            });
-            runtime.spawn(self.state.clone().forward_writers(receiver));
-            *thread = Some((workers, sender));
+        if let Some((_, state)) = &*thread {
+            return Ok(state.clone());
         }
-        let (workers, sender) = thread.as_ref().expect("it was started above");
-        Ok((workers.list_runtimes().remove(0), sender.clone()))
+        let workers = Workers::start("write-lock", 1, &[])?;
+        let (forwarded_writers, links) = mpsc::channel(FORWARDING_QUEUE_LENGTH);
+        let state = Arc::new(State {
+            compute: self.compute.clone(),
+            membership: self.membership.clone(),
+            transport: self.transport.clone(),
+            identity: self.identity,
+            runtime: workers.list_runtimes().remove(0),
+            contention: Contention::start()?,
+            forwarded_writers,
+        });
+        let poller = state.clone();
+        state.runtime.spawn(async move {
+            unpin_thread();
+            poller.contention.poll_sockets().await;
+        });
+        state.runtime.spawn(state.clone().forward_writers(links));
+        *thread = Some((workers, state.clone()));
+        Ok(state)
     }
 
     /// Serves an attached process that has proved the read-write token.
@@ -95,18 +109,16 @@ impl LockService {
         socket: UnixStream,
         permit: ConnectionPermit,
     ) -> io::Result<()> {
-        let socket = socket.into_std()?;
-        let (runtime, forwarded_writers) = self.start_thread()?;
-        let state = self.state.clone();
-        runtime.spawn(async move {
+        let (socket, state) = (socket.into_std()?, self.start_thread()?);
+        state.runtime.clone().spawn(async move {
             let _permit = permit;
             let (writer_end, node_end) = Link::create_pair();
             if state.compute.get_status().is_primary {
                 state.spawn_session(node_end, false);
             } else {
-                forwarded_writers.send(node_end).await.map_err(io::Error::other)?;
+                state.forwarded_writers.send(node_end).await.map_err(io::Error::other)?;
             }
-            connect_socket(UnixStream::from_std(socket)?, writer_end).await
+            connect_socket(UnixStream::from_std(socket)?, writer_end, &state.contention).await
         });
         Ok(())
     }
@@ -116,14 +128,12 @@ impl LockService {
         let service = Arc::downgrade(self);
         let handler = move |connection| -> BoxFuture<'static, ()> {
             let mut task = JoinSet::new();
-            if let Some(service) = service.upgrade()
-                && let Ok((runtime, _)) = service.start_thread()
-            {
-                task.spawn_on(service.state.clone().serve_replica(connection), &runtime);
+            if let Some(Ok(state)) = service.upgrade().map(|service| service.start_thread()) {
+                task.spawn_on(state.clone().serve_replica(connection), &state.runtime);
             }
             Box::pin(async move { _ = task.join_next().await })
         };
-        let identity = self.state.identity;
+        let identity = self.identity;
         FramedService { id: FramedServiceId::WriteLock, identity, handler: Arc::new(handler) }
     }
 }
@@ -132,7 +142,7 @@ impl State {
     fn spawn_session(self: &Arc<Self>, link: Link, is_forwarded: bool) {
         let state = self.clone();
         tokio::spawn(async move {
-            serve_writer(&state.compute, &state.spinner, link, is_forwarded).await;
+            serve_writer(&state.compute, &state.contention, link, is_forwarded).await;
         });
     }
 

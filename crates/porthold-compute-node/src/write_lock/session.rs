@@ -12,15 +12,15 @@ use porthold_compute::{
 };
 use porthold_core::{
     AfterCommit, Error, LockedCommitId, Lsn, MAX_COMMIT_TICKET_COUNT, MAX_RECORD_BYTES, Result,
-    Spin, compute_deadline, describe_discarded_changes, describe_lost_hold,
+    compute_deadline, describe_discarded_changes, describe_lost_hold,
 };
 use porthold_protocol::write_lock::{
     HEARTBEAT_INTERVAL, LockReply, LockRequest, MAX_REPLY_BYTES, SILENCE_TIMEOUT,
 };
 use tokio::time::{MissedTickBehavior, interval, timeout_at};
 
+use super::contention::Contention;
 use super::link::Link;
-use super::spinner::Spinner;
 
 const _: () = assert!(MAX_GRANT_RECORD_BYTES + 1024 <= MAX_REPLY_BYTES);
 /// Counting ticks instead of time keeps a pause of this node from looking like a writer's silence.
@@ -30,7 +30,7 @@ const MAX_WATCH_COUNT: usize = 2 * MAX_COMMIT_TICKET_COUNT;
 
 struct Session<'a> {
     link: &'a mut Link,
-    spinner: &'a Spinner,
+    contention: &'a Contention,
     lock: LockSession,
     is_forwarded: bool,
     cursor: RecordCursor,
@@ -45,7 +45,7 @@ struct Session<'a> {
 /// Serves a writer until it leaves or falls silent, or the epoch ends. Its hold ends with that.
 pub(super) async fn serve_writer(
     compute: &Compute,
-    spinner: &Spinner,
+    contention: &Contention,
     mut link: Link,
     is_forwarded: bool,
 ) {
@@ -54,7 +54,7 @@ pub(super) async fn serve_writer(
         lock.set_batching(true);
         let mut session = Session {
             link: &mut link,
-            spinner,
+            contention,
             lock,
             is_forwarded,
             cursor: RecordCursor::default(),
@@ -108,10 +108,8 @@ impl Session<'_> {
                     }
                 }
             }
-            if self.lock.has_unflushed_records() {
-                // The next holder's grant is sent first.
-                tokio::task::yield_now().await;
-                self.lock.flush();
+            if let Some(flush) = self.lock.take_flush() {
+                self.contention.run_wakeup(flush);
             }
         }
     }
@@ -127,14 +125,12 @@ impl Session<'_> {
                 }
             }
             LockRequest::Release => {
-                self.stop_spinning();
                 self.writes = Vec::new();
                 self.lock.release();
             }
             LockRequest::Heartbeat => {}
             LockRequest::Chunk(chunk) => self.add_chunk(chunk)?,
             LockRequest::Commit { tag, id, after, timeout, writes } => {
-                self.stop_spinning();
                 let result = self.sequence_commit(id, after, timeout, writes).await;
                 self.writes = Vec::new();
                 if result.is_err() {
@@ -163,20 +159,12 @@ impl Session<'_> {
     fn try_grant(&mut self) -> Result<()> {
         let Some(start) = self.lock.try_acquire(&mut self.cursor)? else { return Ok(()) };
         let records = self.take_records();
-        self.send_reply(&LockReply::Grant { tag: self.acquire_tag, start, records })?;
-        self.spinner.start_spinning();
-        Ok(())
-    }
-
-    fn stop_spinning(&self) {
-        if self.lock.get_next_commit_id().is_some() {
-            self.spinner.stop_spinning();
-        }
+        self.send_reply(&LockReply::Grant { tag: self.acquire_tag, start, records })
     }
 
     async fn send_records(&mut self) -> Result<()> {
         // While the cores are busy, an early wake-up only adds work.
-        if Spin::start().is_none() {
+        if !self.contention.expect_hand_over() {
             return Ok(());
         }
         // The grant that has advanced this waiter is sent first.

@@ -151,29 +151,25 @@ impl LockSession {
                 )
             })?;
         drop(wakeups);
-        self.has_unflushed_records |= must_wake_driver;
-        if !self.is_batching {
-            self.flush();
+        if self.is_batching {
+            self.has_unflushed_records |= must_wake_driver;
+        } else if must_wake_driver {
+            self.shared.driver_wakeup.notify_one();
         }
         result
     }
 
-    /// With batching, a call that appends records may leave them unsent until [`Self::flush`]. That
-    /// lets the caller serve the next holder first.
+    /// With batching, a call that appends records may leave them unsent until the result of
+    /// [`Self::take_flush`] has run. Waking the task that sends them can take as long as a hold.
     pub fn set_batching(&mut self, is_batching: bool) {
         self.is_batching = is_batching;
     }
 
-    /// Returns whether [`Self::flush`] has work.
-    pub fn has_unflushed_records(&self) -> bool {
-        self.has_unflushed_records
-    }
-
-    /// Has the appended records sent to the log.
-    pub fn flush(&mut self) {
-        if std::mem::take(&mut self.has_unflushed_records) {
-            self.shared.driver_wakeup.notify_one();
-        }
+    /// Returns the function that has the appended records sent to the log, if they need it.
+    pub fn take_flush(&mut self) -> Option<impl FnOnce() + Send + use<>> {
+        let shared =
+            std::mem::take(&mut self.has_unflushed_records).then(|| self.shared.clone())?;
+        Some(move || shared.driver_wakeup.notify_one())
     }
 
     /// Takes the lock and reads the records that `cursor` lacks, or else joins or stays in the queue.
@@ -347,6 +343,8 @@ impl LockSession {
 impl Drop for LockSession {
     fn drop(&mut self) {
         self.release();
-        self.flush();
+        if let Some(flush) = self.take_flush() {
+            flush();
+        }
     }
 }

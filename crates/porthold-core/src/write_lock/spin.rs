@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 /// The longest that a thread polls for one event.
 const SPIN_DURATION: Duration = Duration::from_micros(300);
-/// A longer yield has given the core to another thread.
-const SLOW_YIELD_DURATION: Duration = Duration::from_micros(20);
+/// A longer yield has given the core to a thread that is not part of a short hold.
+const SLOW_YIELD_DURATION: Duration = Duration::from_micros(500);
 /// A slow yield adds this many times its duration to the process's penalty, which time pays off.
 const PENALTY_FACTOR: u32 = 50;
-/// With a greater penalty the process does not poll. Interrupts alone do not reach it.
-const TOLERATED_PENALTY: Duration = Duration::from_millis(20);
+/// With a greater penalty the process does not poll. A rare slow yield does not reach it.
+const TOLERATED_PENALTY: Duration = Duration::from_millis(100);
 const MAX_PENALTY: Duration = Duration::from_secs(1);
 
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
