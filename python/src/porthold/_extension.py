@@ -1,0 +1,71 @@
+"""Loads the SQLite extension, and reads the reasons for its errors."""
+
+import _sqlite3
+import contextlib
+import ctypes
+import functools
+import sqlite3
+from collections.abc import Callable
+from pathlib import Path
+from typing import ParamSpec, TypeVar
+
+EXTENSION_PATH = Path(__file__).with_name("libporthold_sqlite.so")
+
+_PRIMARY_CODE_MASK = 0xFF
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+
+
+@functools.cache
+def _open_library() -> ctypes.CDLL:
+    return ctypes.CDLL(str(EXTENSION_PATH))
+
+
+@functools.cache
+def load_extension() -> None:
+    """Registers the VFS `porthold` for every later connection of this process."""
+    if hasattr(sqlite3.Connection, "enable_load_extension"):
+        with contextlib.closing(sqlite3.connect(":memory:")) as loader:
+            loader.enable_load_extension(True)
+            loader.load_extension(str(EXTENSION_PATH))
+        return
+    # This Python hides the function, but its SQLite still runs entry points for new connections.
+    host = ctypes.CDLL(getattr(_sqlite3, "__file__", None))
+    entry_point = _open_library().sqlite3_portholdsqlite_init
+    host.sqlite3_auto_extension(entry_point)
+    try:
+        sqlite3.connect(":memory:").close()
+    finally:
+        host.sqlite3_cancel_auto_extension(entry_point)
+
+
+def add_reason(error: sqlite3.Error) -> None:
+    """Appends Porthold's reason to the message of `error`, which this thread has just got."""
+    code = getattr(error, "sqlite_errorcode", None)
+    if code is None:
+        return
+    reported_code = _open_library().porthold_sqlite_take_error_code()
+    is_same_code = code & _PRIMARY_CODE_MASK == reported_code & _PRIMARY_CODE_MASK
+    # At a virtual table's first use, SQLite replaces the extension's code with SQLITE_ABORT.
+    if reported_code == 0 or not (is_same_code or code == sqlite3.SQLITE_ABORT):
+        return
+    # The reason belongs to the thread. The failed connection may refuse its next statement.
+    with contextlib.closing(sqlite3.connect(":memory:")) as connection:
+        (reason,) = connection.execute("SELECT porthold_last_error()").fetchone()
+    if reason not in str(error):
+        error.args = (f"{error} (porthold: {reason})",)
+
+
+def add_reasons(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
+    """Wraps `function`, so that its errors pass through `add_reason`."""
+
+    @functools.wraps(function)
+    def call_function(*arguments: _Parameters.args, **options: _Parameters.kwargs) -> _Result:
+        try:
+            return function(*arguments, **options)
+        except sqlite3.Error as error:
+            add_reason(error)
+            raise
+
+    return call_function

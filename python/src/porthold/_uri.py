@@ -1,0 +1,70 @@
+"""Builds the URI of a database, and opens it."""
+
+import math
+import os
+import sqlite3
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from ._cluster_file import read_cluster_file
+from ._connection import Connection
+from ._extension import load_extension
+
+DEFAULT_TIMEOUT = 10.0
+# SQLite opens these itself, with no call to a VFS.
+_RESERVED_NAMES = ("", ":memory:")
+# SQLite's busy timeout is a C `int` of milliseconds.
+_MAX_TIMEOUT = (2**31 - 1) // 1000
+
+
+def connect(
+    name: str,
+    cluster: str | os.PathLike[str],
+    *,
+    node: str | None = None,
+    read_only: bool = False,
+    timeout: float = DEFAULT_TIMEOUT,
+    factory: type[Connection] = Connection,
+    **options: Any,
+) -> Connection:
+    """Opens the database `name` through a compute node on this machine.
+
+    Args:
+        name: The name that the database's first commit recorded, or will record.
+        cluster: A cluster file, or the directory of `porthold up`.
+        node: The compute node whose cache is read. The default is the first on this machine.
+        read_only: Refuses writes, and reads what the node has replayed without asking the log.
+        timeout: The seconds that a statement waits for the write lock, or for the cluster.
+        factory: The class of the connection.
+        options: Further arguments of `sqlite3.connect`, such as `isolation_level`.
+    """
+    uri = create_uri(name, cluster, node=node, read_only=read_only, timeout=timeout)
+    load_extension()
+    return sqlite3.connect(uri, uri=True, timeout=timeout, factory=factory, **options)
+
+
+def create_uri(
+    name: str,
+    cluster: str | os.PathLike[str],
+    *,
+    node: str | None = None,
+    read_only: bool = False,
+    timeout: float = DEFAULT_TIMEOUT,
+) -> str:
+    """Returns the URI that `connect` opens for the same arguments."""
+    if name in _RESERVED_NAMES:
+        raise ValueError(f"name={name!r} is reserved by SQLite")
+    # SQLite would silently drop the text after it.
+    if "\0" in name + (node or ""):
+        raise ValueError(f"name={name!r} or node={node!r} contains a NUL")
+    if not 0 < timeout <= _MAX_TIMEOUT:
+        raise ValueError(f"timeout={timeout!r} is not between 0 and {_MAX_TIMEOUT} seconds")
+    cluster_file = read_cluster_file(cluster)
+    parameters = {
+        "vfs": "porthold",
+        "cluster": os.fsencode(cluster_file.path),
+        "node": cluster_file.find_local_node() if node is None else node,
+        "role": "replica" if read_only else "primary",
+        "timeout_ms": math.ceil(1000 * timeout),
+    }
+    return f"file:{quote(name, safe='')}?{urlencode(parameters, quote_via=quote)}"
