@@ -31,7 +31,7 @@ A hit appends its offset to a list. Everything else happens during a miss, after
 5. A window grows with what the query has consumed. A loop stays within a run of equal first values until it has left one.
    A transaction's unused prefetches are limited to 192 plus the fetches that it needed, whatever the predictions are.
 
-Prefetches are reads at the transaction's LSN, with ordinary priority, whose images the transaction keeps. The cache's own
+Prefetches are reads at the transaction's LSN, at the [lowest priority](#priority-and-the-nodes-readahead), whose images the transaction keeps. The cache's own
 prefetch loads the newest version, which a scan beside a busy writer cannot use. The synchronous buffer that this replaces
 waited for a whole window; now a miss waits only for its own page, so the levels of a join overlap.
 
@@ -78,6 +78,15 @@ Processes of one version differed by 15% to 45%. Callgrind would have been exact
 | 1,000 commits | 14.7 | 15.0 |
 
 An [independent test](../leads/tester-prefetch.md) led to three more changes, and measured a lower priority for prefetches.
+
+## Priority and the node's readahead
+
+| Problem | Change | Before | After |
+|---|---|---|---|
+| On a saturated page service, a point query waited behind other connections' prefetches | Prefetches have the lowest priority. A read that needs such a page leaves a late load and starts its own ([shared-fetch-priority](shared-fetch-priority.md)) | Over 150 ms in `prefetches_delay_point_queries` | 31 to 34 ms in three runs |
+| A node reads ahead in extents that are missed densely, as those of a small table are | A packed read has a mode without readahead | The worst `join` through `node` fetched 20.6 times its pages (6 million payments) | 1.41 times (1.4 million) |
+
+The independent test found that the lower priority costs range queries 40% while the service is saturated. That was accepted, since point queries were 26 times faster.
 
 ## What a partly cached file showed
 

@@ -33,3 +33,6 @@ The reply has that minimum, and the primary keeps the horizon at or below it.
 
 `test_node.py` has the old script's report and backup with `retention=2s`, idle readers on both backends, a cold restart of the node, a killed
 reader and the limit.
+
+One run with the default settings lasted 602 s, on a busy 32-core machine. Two cursors, one on each backend, read 60,000 rows at 100 a second with caches of 16 MiB,
+under 39,505 commits. Each log node was restarted once, and the replica once with an empty cache. Both sums were those of the snapshot.

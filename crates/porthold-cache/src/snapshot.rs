@@ -164,7 +164,22 @@ impl<'a> Snapshot<'a> {
         page_lsns: &mut [Lsn],
         options: ReadOptions,
     ) -> Result<Option<PendingRead>> {
-        self.start_slices(slices, output, page_lsns, options, None)
+        self.start_slices(slices, output, page_lsns, options, None, true)
+    }
+
+    /// As [`Self::start_read`], for a caller that prefetches for itself.
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::read_batch`].
+    pub fn start_read_without_readahead(
+        self,
+        slices: &[Slice],
+        output: &mut [u8],
+        page_lsns: &mut [Lsn],
+        options: ReadOptions,
+    ) -> Result<Option<PendingRead>> {
+        self.start_slices(slices, output, page_lsns, options, None, false)
     }
 
     /// As [`Self::start_read`], but its misses do not ask the [`CopySource`](crate::CopySource) called
@@ -184,7 +199,7 @@ impl<'a> Snapshot<'a> {
         page_lsns: &mut [Lsn],
         options: ReadOptions,
     ) -> Result<Option<PendingRead>> {
-        self.start_slices(slices, output, page_lsns, options, Some(source_name))
+        self.start_slices(slices, output, page_lsns, options, Some(source_name), false)
     }
 
     #[inline(always)]
@@ -195,6 +210,7 @@ impl<'a> Snapshot<'a> {
         page_lsns: &mut [Lsn],
         options: ReadOptions,
         excluded_source: Option<&str>,
+        reads_ahead: bool,
     ) -> Result<Option<PendingRead>> {
         self.check_batch(slices, output.len(), page_lsns.len())?;
         self.cache.context.check_horizon(self.lsn)?;
@@ -232,16 +248,17 @@ impl<'a> Snapshot<'a> {
         let pages = misses.iter().map(|miss| miss.slice.page.0);
         let is_scan = match excluded_source {
             Some(_) => options.priority == Priority::Prefetch,
-            None => options.priority == Priority::Demand && self.track_misses(pages),
+            None if !reads_ahead => self.track_misses(pages, false),
+            None => options.priority == Priority::Demand && self.track_misses(pages, true),
         };
         let placement = if is_scan { Placement::Scan } else { Placement::Ordinary };
         PendingRead::start(self.cache, self.lsn, misses, placement, options, output, page_lsns)
             .map(Some)
     }
 
-    /// Reports the `pages` of one read that left the hit path. It reads ahead in a scan or a dense
-    /// extent, and returns whether they continue a scan.
-    fn track_misses(self, pages: impl Iterator<Item = u64>) -> bool {
+    /// Reports the `pages` of one read that left the hit path. With `reads_ahead`, it reads ahead
+    /// in a scan or a dense extent. It returns whether they continue a scan.
+    fn track_misses(self, pages: impl Iterator<Item = u64>, reads_ahead: bool) -> bool {
         let CacheInner { context, state, detectors, .. } = &**self.cache;
         let mut first = u64::MAX;
         let mut last = 0;
@@ -269,13 +286,13 @@ impl<'a> Snapshot<'a> {
             let Detectors { scans, extents } = &mut *detectors.lock();
             // Pages read ahead must stay resident until the scan reaches them.
             scan_pages = scans.observe_read(first..=last, capacity / 32, is_hit);
-            if scan_pages.is_none() {
+            if scan_pages.is_none() && reads_ahead {
                 extent_pages =
                     extents.observe_miss(first..=last, capacity, is_overloaded, refresh_page);
             }
         }
         let is_scan = scan_pages.is_some();
-        if context.config.readahead {
+        if context.config.readahead && reads_ahead {
             self.cache
                 .enqueue_prefetches(scan_pages.unwrap_or_default().map(PageId), Placement::Scan);
             self.cache.enqueue_prefetches(extent_pages, Placement::Ordinary);

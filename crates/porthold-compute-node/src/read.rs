@@ -3,10 +3,10 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
-use porthold_compute::{Compute, PendingRead, Position, ReadOptions, Slice};
-use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Result};
+use porthold_compute::{Compute, PendingRead, Position, ReadOptions, Slice, Snapshot};
+use porthold_core::{Deadline, Error, Lsn, PAGE_SIZE, PageId, Priority, Result};
 use porthold_protocol::resp::{
-    Arguments, PackedPosition, PackedRead, RespBuffer, encode_packed_reply,
+    Arguments, PackedPosition, PackedRead, ReadMode, RespBuffer, encode_packed_reply,
 };
 
 use crate::arguments::{
@@ -41,6 +41,7 @@ pub(crate) struct ReadRequest {
     /// The `SESSION` token, or 0.
     token: Lsn,
     format: Format,
+    mode: ReadMode,
     slices: Vec<Slice>,
     total_length: usize,
 }
@@ -69,6 +70,7 @@ impl Default for ReadRequest {
             repeat_lsn: None,
             token: Lsn(0),
             format: Format::Raw,
+            mode: ReadMode::Ordinary,
             slices: Vec::new(),
             total_length: 0,
         }
@@ -110,6 +112,7 @@ impl ReadRequest {
         self.timeout = timeout.unwrap_or(DEFAULT_TIMEOUT);
         self.token = token.unwrap_or_default();
         self.format = format.unwrap_or(Format::Raw);
+        self.mode = ReadMode::Ordinary;
 
         check_limit("slice_count", arguments.len().div_ceil(3) as u64, MAX_SLICES as u64)?;
         self.slices.clear();
@@ -142,6 +145,7 @@ impl ReadRequest {
         self.timeout = convert_timeout(read.timeout_ms.into())?;
         self.token = read.token;
         self.format = Format::Packed;
+        self.mode = read.mode;
         check_limit("slice_count", slices.len() as u64, MAX_SLICES as u64)?;
         self.slices.clear();
         self.total_length = 0;
@@ -196,8 +200,12 @@ impl ReadRequest {
         compute.check_token(self.token)?;
         data.lsn = snapshot.lsn();
         let (bytes, page_lsns) = self.prepare_buffers(data);
-        Ok(match started_at.map(|started_at| ReadOptions::new(started_at + self.timeout)) {
-            Some(options) => match snapshot.start_read(&self.slices, bytes, page_lsns, options) {
+        let start_read = match self.mode {
+            ReadMode::Ordinary => Snapshot::start_read,
+            _ => Snapshot::start_read_without_readahead,
+        };
+        Ok(match started_at.map(|started_at| self.create_options(started_at + self.timeout)) {
+            Some(options) => match start_read(snapshot, &self.slices, bytes, page_lsns, options) {
                 Err(error) if self.can_restart_after(&error, compute) => ReadProgress::NotStarted,
                 result => result?.map_or(ReadProgress::Finished, ReadProgress::Loading),
             },
@@ -232,7 +240,7 @@ impl ReadRequest {
             None => compute.snapshot(self.position, deadline).await?,
         };
         compute.confirm_token(self.token, deadline).await?;
-        let (mut data, options) = (ReadData::default(), ReadOptions::new(deadline));
+        let (mut data, options) = (ReadData::default(), self.create_options(deadline));
         loop {
             data.lsn = snapshot.lsn();
             let (bytes, page_lsns) = self.prepare_buffers(&mut data);
@@ -250,6 +258,15 @@ impl ReadRequest {
         let horizon = compute.cache().horizon().min(compute.cache().visible_lsn());
         matches!(*error, Error::TooOld { lsn, .. } if lsn < horizon)
             && !matches!(self.position, Position::At(_))
+    }
+
+    #[inline]
+    fn create_options(&self, deadline: Deadline) -> ReadOptions {
+        let is_prefetch = self.mode == ReadMode::Prefetch;
+        ReadOptions {
+            deadline,
+            priority: if is_prefetch { Priority::Prefetch } else { Priority::Demand },
+        }
     }
 
     fn prepare_buffers<'a>(&self, data: &'a mut ReadData) -> (&'a mut [u8], &'a mut [Lsn]) {

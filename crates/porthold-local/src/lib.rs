@@ -35,6 +35,7 @@ pub use porthold_core::{
     AfterCommit, CommitTicket, Error, LockGrant, Lsn, PAGE_SIZE, PageId, PageWrites, Result,
     WriteLock,
 };
+pub use porthold_protocol::resp::ReadMode;
 pub use reader::Reader;
 pub use types::{AttachOptions, Position, ReaderStatistics, RequestId, Snapshot, Value};
 pub use write_lock::AttachedWriteLock;

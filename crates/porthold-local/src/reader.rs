@@ -13,7 +13,7 @@ use crate::channel::{Channel, Consumer};
 use crate::request::Command;
 use crate::target::Target;
 use crate::view::View;
-use crate::{AttachOptions, ReaderStatistics, RequestId};
+use crate::{AttachOptions, ReadMode, ReaderStatistics, RequestId};
 
 /// One thread's attachment to the cache of a compute node. See the [crate's example](crate).
 ///
@@ -37,6 +37,7 @@ use crate::{AttachOptions, ReaderStatistics, RequestId};
 pub struct Reader {
     pub(crate) channel: Channel,
     pub(crate) timeout: Duration,
+    pub(crate) read_mode: ReadMode,
 }
 
 impl std::fmt::Debug for Reader {
@@ -65,7 +66,7 @@ impl Reader {
         let id =
             channel.start_request(Command::Attach, options.attach_timeout, Consumer::Caller)?;
         channel.finish_request(id, |_| true)?.1?;
-        Ok(Self { channel, timeout: options.timeout })
+        Ok(Self { channel, timeout: options.timeout, read_mode: ReadMode::Ordinary })
     }
 
     /// Returns a reader for another thread. It shares this one's mapping, and connects when it first
@@ -76,7 +77,7 @@ impl Reader {
     /// [`Error::Unavailable`] if the process is out of memory.
     pub fn try_clone(&self) -> Result<Self> {
         let channel = Channel::new(self.channel.target.clone(), self.channel.view.clone())?;
-        Ok(Self { channel, timeout: self.timeout })
+        Ok(Self { channel, timeout: self.timeout, read_mode: self.read_mode })
     }
 
     /// Returns the number of pages in the database.
@@ -99,6 +100,11 @@ impl Reader {
     /// Sets the time limit of each later request.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.timeout = timeout;
+    }
+
+    /// Sets how the node treats the misses of later reads. A [`ReadMode::Prefetch`] read is not retried.
+    pub fn set_read_mode(&mut self, mode: ReadMode) {
+        self.read_mode = mode;
     }
 
     /// Returns the reader's counters.

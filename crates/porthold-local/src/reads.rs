@@ -186,7 +186,7 @@ impl Reader {
             return Ok(None);
         }
         self.channel.statistics.miss_count += misses.len() as u64;
-        let command = Command::Read { lsn, misses };
+        let command = Command::Read { lsn, mode: self.read_mode, misses };
         self.channel.start_request(command, self.timeout, Consumer::Queue).map(Some)
     }
 

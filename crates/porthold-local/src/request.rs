@@ -5,7 +5,7 @@ use std::time::Duration;
 use porthold_client::{Commit, CommitAttempt, Slice};
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::{
-    PackedPosition, PackedRead, PackedReply, PackedSlice, Reply, RespBuffer, parse_error,
+    PackedPosition, PackedRead, PackedReply, PackedSlice, ReadMode, Reply, RespBuffer, parse_error,
 };
 
 use crate::{Position, Value};
@@ -39,6 +39,7 @@ pub(crate) enum Command {
     },
     Read {
         lsn: Lsn,
+        mode: ReadMode,
         misses: Vec<Miss>,
     },
     Commit(Box<PendingCommit>),
@@ -101,10 +102,15 @@ impl Command {
                 output.put_bulk(b"FORMAT");
                 output.put_bulk(b"LSN");
             }
-            Self::Read { lsn, misses } => {
+            Self::Read { lsn, mode, misses } => {
                 put_header(output, PackedRead::WORD_COUNT);
                 let position = PackedPosition::At(*lsn);
-                let read = PackedRead { position, timeout_ms: timeout_ms as u32, token: Lsn(0) };
+                let read = PackedRead {
+                    position,
+                    mode: *mode,
+                    timeout_ms: timeout_ms as u32,
+                    token: Lsn(0),
+                };
                 let slices = misses.iter().map(|Miss { slice, .. }| PackedSlice {
                     page: slice.page,
                     offset: slice.offset as u32,
@@ -140,7 +146,7 @@ impl Command {
                 let lsn = elements.next().and_then(|element| element.into_number().ok()).map(Lsn);
                 lsn.filter(|lsn| is_at_position(*lsn, *position, *token)).map(Outcome::Lsn)
             }
-            (Self::Read { lsn, misses }, Reply::Bulk(bytes)) => {
+            (Self::Read { lsn, misses, .. }, Reply::Bulk(bytes)) => {
                 let pages = PackedReply::decode(bytes);
                 pages.filter(|pages| are_pages_valid(pages, misses, *lsn)).map(Outcome::Pages)
             }
@@ -154,6 +160,8 @@ impl Command {
     /// Returns the least delay before another attempt, or `None` if `error` must be reported.
     pub fn plan_retry(&mut self, error: &Error) -> Option<Duration> {
         match (self, error) {
+            // Retries of a hint would sustain an overload (invariant 14).
+            (Self::Read { mode: ReadMode::Prefetch, .. }, _) => None,
             (_, &Error::Overloaded { retry_after_ms }) => {
                 Some(Duration::from_millis(retry_after_ms.into()))
             }

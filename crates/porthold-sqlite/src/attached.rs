@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use porthold_config::CLUSTER_FILE_NAME;
 use porthold_core::{Error, Result};
-use porthold_local::{AttachOptions, Reader, Session};
+use porthold_local::{AttachOptions, ReadMode, Reader, Session};
 
 use crate::ffi::ForkSafeMutex;
 
@@ -56,7 +56,9 @@ struct ReaderPool {
 impl AttachedNode {
     pub fn attach(address: &NodeAddress, timeout: Duration) -> Result<Self> {
         let options = AttachOptions { attach_timeout: timeout, ..AttachOptions::default() };
-        let reader = Reader::attach(&address.cluster_file, &address.node_name, options)?;
+        let mut reader = Reader::attach(&address.cluster_file, &address.node_name, options)?;
+        // Each transaction prefetches along its B-trees (`fetch_buffer`).
+        reader.set_read_mode(ReadMode::WithoutReadahead);
         Ok(Self {
             session: Session::default(),
             page_count: reader.page_count(),

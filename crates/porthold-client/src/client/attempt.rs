@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use porthold_core::{Error, Lsn, Result};
-use porthold_protocol::resp::{PackedPosition, PackedRead, PackedSlice};
+use porthold_protocol::resp::{PackedPosition, PackedRead, PackedSlice, ReadMode};
 use tokio::time::Instant;
 
 use super::call::{PendingResponse, Reservation, convert_timeout};
@@ -66,7 +66,12 @@ impl<F: FnMut(usize)> Read<'_, F> {
             Position::Session => PackedPosition::Min(token),
             Position::At(lsn) => PackedPosition::At(lsn),
         };
-        let read = PackedRead { position, timeout_ms: timeout_ms as u32, token: checked_token };
+        let read = PackedRead {
+            position,
+            mode: ReadMode::Ordinary,
+            timeout_ms: timeout_ms as u32,
+            token: checked_token,
+        };
         let response = reservation.send_expiring_command(
             self.deadline,
             self.expires_at,

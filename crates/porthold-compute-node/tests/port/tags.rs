@@ -2,7 +2,7 @@
 
 use porthold_compute_node::Limits;
 use porthold_core::{Lsn, PageId};
-use porthold_protocol::resp::{PackedPosition, PackedRead, PackedReply, PackedSlice};
+use porthold_protocol::resp::{PackedPosition, PackedRead, PackedReply, PackedSlice, ReadMode};
 
 use crate::fixture::{Client, PAGE_COUNT, Server, ServerOptions, Value};
 
@@ -131,7 +131,12 @@ async fn a_packed_read_has_the_answers_and_limits_of_its_text_form() {
     let mut client = server.connect().await;
     let old_lsn = Lsn(client.call("TXN.COMMIT a TIMEOUT 60000 WRITE 1 0 abc").await.into_integer());
     let new_lsn = Lsn(client.call("TXN.COMMIT b TIMEOUT 60000 WRITE 1 1 xyz").await.into_integer());
-    let read = PackedRead { position: PackedPosition::Latest, timeout_ms: 60_000, token: Lsn(0) };
+    let read = PackedRead {
+        position: PackedPosition::Latest,
+        mode: ReadMode::Ordinary,
+        timeout_ms: 60_000,
+        token: Lsn(0),
+    };
     for (position, expected_lsn, expected_bytes) in [
         (PackedPosition::Latest, new_lsn, b"xy"),
         (PackedPosition::Min(new_lsn), new_lsn, b"xy"),
@@ -199,7 +204,12 @@ async fn a_batch_of_packed_reads_answers_each_one_despite_invalid_neighbors() {
     let server = Server::start_primary().await;
     let mut client = server.connect().await;
     let lsn = Lsn(client.call("TXN.COMMIT a TIMEOUT 60000 WRITE 1 0 abc").await.into_integer());
-    let read = PackedRead { position: PackedPosition::At(lsn), timeout_ms: 60_000, token: Lsn(0) };
+    let read = PackedRead {
+        position: PackedPosition::At(lsn),
+        mode: ReadMode::Ordinary,
+        timeout_ms: 60_000,
+        token: Lsn(0),
+    };
     assert!(matches!(send_packed(&mut client, read, &[(1, 0, 3)]).await, Value::Bulk(_)));
     let slices = [(1, 1, 2), (1, u32::MAX, u32::MAX), (u64::MAX, 0, 1)]
         .map(|(page, offset, length)| PackedSlice { page: PageId(page), offset, length });

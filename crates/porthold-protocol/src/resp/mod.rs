@@ -10,7 +10,9 @@ mod tagged;
 
 pub use encode::{Protocol, RespBuffer};
 pub use error::parse_error;
-pub use packed::{PackedPosition, PackedRead, PackedReply, PackedSlice, encode_packed_reply};
+pub use packed::{
+    PackedPosition, PackedRead, PackedReply, PackedSlice, ReadMode, encode_packed_reply,
+};
 pub use reply::{Elements, Reply, parse_reply};
 pub use request::{Arguments, MAX_OPERATIONS, MAX_SMALL_REQUEST_BYTES, RequestParser};
 pub use tagged::{TaggedReply, parse_tagged_reply};

@@ -21,11 +21,25 @@ pub enum PackedPosition {
     At(Lsn),
 }
 
+/// How a read treats its misses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReadMode {
+    /// The node may read ahead of them.
+    #[default]
+    Ordinary = 0,
+    /// The node loads no other page, since the caller prefetches for itself.
+    WithoutReadahead = 1,
+    /// As `WithoutReadahead`, at the lowest priority.
+    Prefetch = 2,
+}
+
 /// The options of a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PackedRead {
     /// Its position.
     pub position: PackedPosition,
+    /// How it treats misses.
+    pub mode: ReadMode,
     /// As `TIMEOUT`.
     pub timeout_ms: u32,
     /// As `SESSION`, or 0.
@@ -71,7 +85,7 @@ impl PackedRead {
         };
         output.extend_from_slice(b"$9\r\nPAGE.READ\r\n$6\r\nPACKED\r\n");
         output.put_header(b'$', (REQUEST_HEADER_BYTES + slices.len() * REQUEST_SLICE_BYTES) as u64);
-        output.extend_from_slice(&kind.to_le_bytes());
+        output.extend_from_slice(&(kind | (self.mode as u32) << 16).to_le_bytes());
         output.extend_from_slice(&self.timeout_ms.to_le_bytes());
         output.extend_from_slice(&lsn.0.to_le_bytes());
         output.extend_from_slice(&self.token.0.to_le_bytes());
@@ -100,7 +114,13 @@ impl PackedRead {
                 argument.len()
             )));
         };
-        let position = match (read_u32(argument, 0), Lsn(read_u64(argument, 8))) {
+        let mode = match read_u32(argument, 0) >> 16 {
+            0 => ReadMode::Ordinary,
+            1 => ReadMode::WithoutReadahead,
+            2 => ReadMode::Prefetch,
+            mode => return Err(Error::Invalid(format!("mode={mode} is not 0, 1 or 2"))),
+        };
+        let position = match (read_u32(argument, 0) & 0xFFFF, Lsn(read_u64(argument, 8))) {
             (0, Lsn(0)) => PackedPosition::Latest,
             (1, lsn) => PackedPosition::Min(lsn),
             (2, lsn) => PackedPosition::At(lsn),
@@ -117,7 +137,7 @@ impl PackedRead {
             offset: read_u32(bytes, 8),
             length: read_u32(bytes, 12),
         });
-        Ok((Self { position, timeout_ms, token }, slices))
+        Ok((Self { position, mode, timeout_ms, token }, slices))
     }
 }
 
@@ -206,7 +226,8 @@ mod tests {
     #[test]
     fn a_read_has_the_documented_bytes() {
         let position = PackedPosition::At(Lsn(9));
-        let read = PackedRead { position, timeout_ms: 1000, token: Lsn(5) };
+        let read =
+            PackedRead { position, mode: ReadMode::Ordinary, timeout_ms: 1000, token: Lsn(5) };
         let slice = PackedSlice { page: PageId(7), offset: 16, length: 8 };
         let mut output = Vec::new();
         read.encode_command([slice].into_iter(), &mut output);
@@ -214,6 +235,14 @@ mod tests {
         assert_eq!(output, [prefix, ARGUMENT, b"\r\n"].concat());
         let (decoded, slices) = PackedRead::decode_argument(ARGUMENT).unwrap();
         assert_eq!((decoded, Vec::from_iter(slices)), (read, vec![slice]));
+
+        let mut argument = ARGUMENT.to_vec();
+        let modes = [Some(ReadMode::WithoutReadahead), Some(ReadMode::Prefetch), None];
+        for (byte, expected_mode) in (1..).zip(modes) {
+            argument[2] = byte;
+            let mode = PackedRead::decode_argument(&argument).ok().map(|(read, _)| read.mode);
+            assert_eq!(mode, expected_mode);
+        }
     }
 
     #[test]

@@ -22,6 +22,8 @@ const SETTLE_TIME: Duration = Duration::from_millis(50);
 
 const NODE_NAME: &str = "replica-0";
 const WARM_RUN_COUNT: usize = 5;
+/// A query that takes longer is timed once.
+const LONG_QUERY_TIME: Duration = Duration::from_millis(200);
 const OPEN_COUNT: u32 = 1000;
 
 /// A name, the number of payments for each value of the parameter, and the SQL.
@@ -172,7 +174,8 @@ fn time_warm_query(
     parameter: i64,
 ) -> Result<(Vec<Vec<Value>>, Duration)> {
     let (rows, mut shortest_time) = time_query(connection, sql, parameter)?;
-    for _ in 1..WARM_RUN_COUNT {
+    let run_count = if shortest_time > LONG_QUERY_TIME { 1 } else { WARM_RUN_COUNT };
+    for _ in 1..run_count {
         shortest_time = shortest_time.min(time_query(connection, sql, parameter)?.1);
     }
     Ok((rows, shortest_time))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Lsn, PAGE_SIZE, PageId, Result};
-use porthold_local::{RequestId, Slice, Snapshot};
+use porthold_local::{ReadMode, RequestId, Slice, Snapshot};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{MAX_PAGE_COUNT, PageLoader, PageTable};
@@ -40,8 +40,14 @@ impl<'a> AttachedLoader<'a> {
     }
 
     /// Fills `output` and returns `None` if `slice` is cached.
-    fn start_request(&mut self, slice: Slice, output: &mut [u8]) -> Result<Option<RequestId>> {
+    fn start_request(
+        &mut self,
+        slice: Slice,
+        mode: ReadMode,
+        output: &mut [u8],
+    ) -> Result<Option<RequestId>> {
         self.reader.run_request(self.timeout, |reader, _| {
+            reader.set_read_mode(mode);
             reader.start_read(self.snapshot, &[slice], output, &mut [Lsn(0)])
         })
     }
@@ -69,7 +75,11 @@ impl PageLoader for AttachedLoader<'_> {
     fn start_read(&mut self, page: PageId, timeout: Duration) -> Result<Option<Bytes>> {
         self.timeout = timeout;
         let mut image = vec![0; PAGE_SIZE];
-        self.read = self.start_request(Slice::new(page, 0, PAGE_SIZE), &mut image)?;
+        self.read = self.start_request(
+            Slice::new(page, 0, PAGE_SIZE),
+            ReadMode::WithoutReadahead,
+            &mut image,
+        )?;
         if self.read.is_none() {
             return Ok(Some(image.into()));
         }
@@ -88,7 +98,8 @@ impl PageLoader for AttachedLoader<'_> {
 
     fn start_prefetch(&mut self, page: PageId) -> bool {
         let slice = Slice::new(page, 0, if self.needs_images { PAGE_SIZE } else { 1 });
-        let Ok(Some(request)) = self.start_request(slice, &mut [0; PAGE_SIZE]) else {
+        let Ok(Some(request)) = self.start_request(slice, ReadMode::Prefetch, &mut [0; PAGE_SIZE])
+        else {
             return false;
         };
         self.prefetches.insert(request, slice);
@@ -119,5 +130,6 @@ impl Drop for AttachedLoader<'_> {
             reader.cancel(*request);
         }
         reader.set_batching(false);
+        reader.set_read_mode(ReadMode::WithoutReadahead);
     }
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, lazy};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use porthold_core::{Deadline, PAGE_SIZE, PageId, Result};
-use porthold_embed::{ReadOptions, Snapshot};
+use porthold_core::{Deadline, Lsn, PAGE_SIZE, PageId, Priority, Result};
+use porthold_embed::{ReadOptions, Slice, Snapshot};
 
 use super::{PageLoader, PageTable};
 use crate::store::{Store, fetch_page};
@@ -73,12 +73,9 @@ impl PageLoader for EmbeddedLoader<'_> {
 
     /// A refusal is not retried.
     fn start_prefetch(&mut self, page: PageId) -> bool {
-        let (snapshot, options) = (self.snapshot, self.options);
-        self.prefetches.push(Box::pin(async move {
-            let mut image = vec![0; PAGE_SIZE];
-            let result = snapshot.read(page, 0, &mut image, options).await;
-            (page, result.ok().map(|_| image.into()))
-        }));
+        let options = ReadOptions { priority: Priority::Prefetch, ..self.options };
+        let image = prefetch_page(self.snapshot, page, options);
+        self.prefetches.push(Box::pin(async move { (page, image.await.ok()) }));
         true
     }
 
@@ -87,4 +84,20 @@ impl PageLoader for EmbeddedLoader<'_> {
             self.store.block_on(lazy(|context| self.poll_prefetches(context, table)));
         }
     }
+}
+
+/// Unlike `Snapshot::read` at this priority, it lets the cache recognize a scan, whose pages it evicts first.
+async fn prefetch_page(
+    snapshot: Snapshot<'_>,
+    page: PageId,
+    options: ReadOptions,
+) -> Result<Bytes> {
+    let (mut image, mut page_lsns) = (vec![0; PAGE_SIZE], [Lsn(0)]);
+    let slices = [Slice { page, offset: 0, length: PAGE_SIZE }];
+    if let Some(mut read) =
+        snapshot.start_read_without_readahead(&slices, &mut image, &mut page_lsns, options)?
+    {
+        poll_fn(|context| read.poll_result(context, &mut image, &mut page_lsns)).await?;
+    }
+    Ok(image.into())
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Lsn, PageId, Result};
+use porthold_embed::Position;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::attached::AttachedLoader;
@@ -110,6 +111,9 @@ impl<'a> FetchBuffer<'a> {
         if reader.try_read(view.lsn, page, offset, output).is_some() {
             return Ok(());
         }
+        // The horizon is checked before the images are (invariant 10). After a restart of the node,
+        // this also maps its new cache.
+        reader.take_snapshot(Position::At(view.lsn), timeout)?;
         self.fetches.take_if(|fetches| fetches.lsn != view.lsn);
         let fetches = match &mut self.fetches {
             Some(fetches) => fetches,

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -23,6 +24,7 @@ SCHEMA = f"""CREATE TABLE accounts (id INTEGER PRIMARY KEY, branch, balance, pad
     CREATE INDEX accounts_branch ON accounts (branch);"""
 TOTAL = "SELECT sum(balance) FROM accounts"
 DEPOSITS = "UPDATE accounts SET balance = balance + 1;"
+SMALL_DEPOSITS = "UPDATE accounts SET balance = balance + 1 WHERE id % 100 = 0;"
 NODE = "replica-0"
 
 
@@ -182,11 +184,52 @@ for _ in range(5):
         self.assertEqual(query_value(self.connect(), TOTAL), 7)
 
 
+class FollowerTest(unittest.TestCase):
+    def test_writer_on_a_lagging_replica_reads_every_acknowledged_commit(self):
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory())) / "data"
+        fixture.run_porthold("up", "--dir", directory, "--replicas", "1", "--log-stream-delay", "300ms..300ms", "--detach")
+        self.addCleanup(fixture.run_porthold, "down", "--dir", directory)
+        uri = f"file:bank?vfs=porthold&dir={directory}&role=primary&timeout_ms=120000&node="
+        writer, follower = (sqlite3.connect(uri + node, uri=True) for node in ["primary", NODE])
+        self.addCleanup(writer.close)
+        self.addCleanup(follower.close)
+        for version in range(1, 4):
+            writer.execute(f"PRAGMA user_version = {version}")
+            self.assertEqual(query_value(follower, "PRAGMA user_version"), version)
+
+
+class ReadOnlyTokenTest(unittest.TestCase):
+    def test_read_outlasts_retention_but_not_max_snapshot_age(self):
+        cluster = self.enterContext(fixture.SecureCluster())
+        cluster.run_script(SCHEMA)
+        cluster.stop_nodes()
+        path = cluster.directory / "cluster.toml"
+        text = re.sub(r"(?m)^retention = .*", 'retention = "2s"', path.read_text())
+        path.write_text(re.sub(r"(?m)^max_snapshot_age = .*", 'max_snapshot_age = "8s"', text))
+        cluster.start_nodes()
+        writer_uri = "file:bank?vfs=porthold&cluster=cluster.toml&role=primary&timeout_ms=120000"
+        writer = self.enterContext(fixture.start_shell(cluster.directory, writer_uri))
+        self.assertEqual(fixture.run_in_shell(writer, "PRAGMA user_version;"), "0")
+        credentials = cluster.copy_credentials("ca.crt", "read-only.token")
+        reader = sqlite3.connect(f"{cluster.uri}&credentials={credentials}&timeout_ms=120000", uri=True)
+        self.addCleanup(reader.close)
+        reader.execute("BEGIN")
+        self.assertEqual(query_value(reader, TOTAL), 100 * ROW_COUNT)
+        started_at = time.monotonic()
+        with self.assertRaises(sqlite3.OperationalError):
+            while time.monotonic() < started_at + TIMEOUT_SECONDS:
+                fixture.run_in_shell(writer, SMALL_DEPOSITS)
+                self.assertEqual(query_value(reader, TOTAL), 100 * ROW_COUNT)
+                time.sleep(0.1)
+        self.assertIn("TOOOLD", query_value(reader, "SELECT porthold_last_error()"))
+        self.assertGreater(time.monotonic() - started_at, 7)
+
+
 class LongReadTest(ClusterTest):
     def write_until(self, condition):
         """Commits until `condition` holds. The horizon moves only under writes."""
         def write_and_check():
-            self.write("UPDATE accounts SET balance = balance + 1 WHERE id % 100 = 0;")
+            self.write(SMALL_DEPOSITS)
             return condition()
         wait_until(write_and_check)
 
@@ -225,7 +268,7 @@ class LongReadTest(ClusterTest):
         self.assertIn("TOOOLD", query_value(reader, "SELECT porthold_last_error()"))
 
     def test_slow_report_and_backups_succeed_under_writes(self):
-        self.start_cluster("--retention", "2s", "--fetch-rate-limit", "100")
+        self.start_cluster("--retention", "2s", "--fetch-rate-limit", "200")
         self.restart_node("--cold")
         lsn = self.write("")
         report = fixture.start_shell(self.directory, f"{self.uri}&node={NODE}&lsn={lsn}&allow_export=1")

@@ -1,7 +1,7 @@
 use std::thread;
 use std::time::Duration;
 
-use porthold_core::{Error, PageId, Priority};
+use porthold_core::{Error, PageId};
 use rusqlite::ffi::*;
 
 use crate::fixture::*;
@@ -261,17 +261,17 @@ fn scan_of_an_old_snapshot_fetches_pages_concurrently() {
         let writer = cluster.start_primary().create_accounts(2_000);
         let token = get_token(&writer);
         writer.execute_batch("UPDATE accounts SET balance = 101").unwrap();
-        let replica = cluster.start_replica();
+        let replica =
+            cluster.start_node("bank", LARGE_CACHE_BYTES, |config| config.cache.readahead = false);
         let reader = replica.try_connect(&format!("&lsn={token}")).unwrap();
         let requests = &replica.pages.gates().requests;
-        requests.hold_if(|request| {
-            request.priority == Priority::Demand && (40..50).contains(&request.page.0)
-        });
+        requests.hold_if(|request| (40..50).contains(&request.page.0));
         let sql = format!(
             "SELECT sum(balance) FROM (SELECT * FROM accounts ORDER BY id {order} LIMIT 2000)"
         );
         let scan = thread::spawn(move || query_value::<i64>(&reader, &sql));
-        wait_until(|| requests.get_held_count() > 1);
+        // One page can have both a prefetch and a read.
+        wait_until(|| requests.get_held_count() > 2);
         requests.open();
         assert_eq!(scan.join().unwrap(), 200_000);
     }

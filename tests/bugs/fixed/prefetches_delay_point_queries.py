@@ -1,4 +1,4 @@
-"""SQLite's prefetches have the priority of reads, so on a saturated page service a point query waits behind them.
+"""SQLite's prefetches had the priority of reads, so on a saturated page service a point query waited behind them.
 
 --control: no range query runs.
 """
