@@ -244,6 +244,7 @@ impl<'a> Snapshot<'a> {
         for miss in &mut misses {
             miss.candidates =
                 context.copy_sources.find_candidates(miss.slice.page, excluded_source);
+            miss.is_for_peer = excluded_source.is_some();
         }
         let pages = misses.iter().map(|miss| miss.slice.page.0);
         let is_scan = match excluded_source {

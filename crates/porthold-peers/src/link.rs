@@ -380,9 +380,11 @@ impl<'a> Driver<'a> {
         }
         let mut results = SmallVec::<[_; 8]>::new();
         let result = self.decode_replies(frame, header, &mut results);
-        // While the page service is congested, it would refuse the reads that the peer refuses.
-        for (_, result) in results.iter().filter(|_| !estimate.is_congested) {
-            self.health.record_read(result.is_err());
+        for (_, result) in &results {
+            // An overload that this replica has too is not the peer's failure.
+            if !(estimate.is_congested && matches!(result, Err(Error::Overloaded { .. }))) {
+                self.health.record_read(result.is_err());
+            }
         }
         if was_silent || (was_stuck && !self.health.is_stuck) {
             self.context.hedge_delay.record_late_answer(self.peer_index);
@@ -424,7 +426,8 @@ impl<'a> Driver<'a> {
                     Err(Error::Corrupt(format!("the peer has another history at lsn={lsn}")))
                 }
                 PeerOutcome::Absent => Ok(None),
-                PeerOutcome::Refused => Err(Error::Overloaded { retry_after_ms: 0 }),
+                PeerOutcome::Refused => Err(Error::Unavailable("the peer refused the read".into())),
+                PeerOutcome::Overloaded => Err(Error::Overloaded { retry_after_ms: 0 }),
             };
             results.extend([(read, result)]);
         }

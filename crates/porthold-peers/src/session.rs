@@ -51,8 +51,8 @@ impl Future for Fetch {
     fn poll(self: std::pin::Pin<&mut Self>, context: &mut Context<'_>) -> Poll<PeerReply> {
         let Self { id, fields, read, bytes, .. } = self.get_mut();
         let mut page_lsns = [Lsn(0)];
-        if ready!(read.poll_result(context, bytes, &mut page_lsns)).is_err() {
-            return Poll::Ready(PeerReply { id: *id, outcome: PeerOutcome::Refused });
+        if let Err(error) = ready!(read.poll_result(context, bytes, &mut page_lsns)) {
+            return Poll::Ready(PeerReply { id: *id, outcome: convert_error(&error) });
         }
         let image = PageImage {
             page: fields.page,
@@ -61,6 +61,13 @@ impl Future for Fetch {
             bytes: std::mem::take(bytes).into(),
         };
         Poll::Ready(PeerReply { id: *id, outcome: PeerOutcome::Image(image, fields.epoch_id) })
+    }
+}
+
+fn convert_error(error: &Error) -> PeerOutcome {
+    match error {
+        Error::Overloaded { .. } => PeerOutcome::Overloaded,
+        _ => PeerOutcome::Refused,
     }
 }
 
@@ -187,7 +194,7 @@ impl<'a> Session<'a> {
     }
 
     fn encode_reply(&mut self, reply: &PeerReply) {
-        if reply.outcome == PeerOutcome::Refused {
+        if matches!(reply.outcome, PeerOutcome::Refused | PeerOutcome::Overloaded) {
             self.server.counters.increment(Counter::Refusals);
         }
         reply.encode(self.connection.get_output());
@@ -229,13 +236,19 @@ impl<'a> Session<'a> {
         }
 
         let slices = [Slice { page, offset: 0, length: self.page_buffer.len() }];
-        let options = ReadOptions { deadline: now + request.timeout, priority: request.priority };
+        // The cache lets a read queue for half of its time.
+        let options =
+            ReadOptions { deadline: now + request.timeout * 4 / 3, priority: request.priority };
         let buffer = &mut self.page_buffer;
         let page_lsns = &mut [Lsn(0)];
         let read =
             snapshot.start_read_without(OWNER_SOURCE_NAME, &slices, buffer, page_lsns, options);
         let mut fields = ImageFields { page, page_lsn: Lsn(0), through_lsn: lsn, epoch_id };
-        if let Some(mut read) = read.ok()? {
+        let read = match read {
+            Ok(read) => read,
+            Err(error) => return Some(Answer::Ready(convert_error(&error))),
+        };
+        if let Some(mut read) = read {
             // The first read of a page that was read ahead or inherited completes at once.
             let context = &mut Context::from_waker(Waker::noop());
             let Poll::Ready(result) = read.poll_result(context, buffer, page_lsns) else {

@@ -9,7 +9,7 @@
 //! | Request header | `u64` `clock_micros` |
 //! | Request | `u64` id, page, `min_lsn` and `max_lsn`; `u32` timeout in microseconds; `u8` priority; `u8` `may_fetch` |
 //! | Reply header | `u8` `is_acknowledgement`; `u8` `rarely_hits`; `u8` `is_backlogged` |
-//! | Reply | `u64` id; `u8` 0 for an image, 1 if the page is absent, or 2 for a refusal |
+//! | Reply | `u64` id; `u8` 0 for an image, 1 if the page is absent, 2 for a refusal, or 3 for an overload |
 //! | Image | `u64` page, `page_lsn`, `through_lsn` and epoch id; `u32` length; the bytes |
 
 use std::time::Duration;
@@ -25,6 +25,7 @@ pub const MAX_FRAME_BYTES: usize = MAX_FRAME_MESSAGES * (PAGE_SIZE + 64);
 const IMAGE_KIND: u8 = 0;
 const ABSENT_KIND: u8 = 1;
 const REFUSED_KIND: u8 = 2;
+const OVERLOADED_KIND: u8 = 3;
 
 /// The start of a frame of requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +46,7 @@ pub struct PeerRequest {
     pub min_lsn: Lsn,
     /// The server reads at this LSN, or at its own if that is lower.
     pub max_lsn: Lsn,
-    /// How long a fetch may take.
+    /// For how long the client waits. A fetch may queue for two thirds of it.
     pub timeout: Duration,
     /// The priority of a fetch.
     pub priority: Priority,
@@ -72,8 +73,10 @@ pub enum PeerOutcome {
     Image(PageImage, EpochId),
     /// The page is not resident, and the server did not fetch it.
     Absent,
-    /// The server is starting, behind or overloaded, or its fetch failed.
+    /// The server is starting, behind or has too many fetches for peers, or its fetch failed.
     Refused,
+    /// The page service's queue is too long for the request's timeout.
+    Overloaded,
 }
 
 /// The answer to a [`PeerRequest`].
@@ -185,6 +188,7 @@ impl PeerReply {
             }
             PeerOutcome::Absent => ABSENT_KIND,
             PeerOutcome::Refused => REFUSED_KIND,
+            PeerOutcome::Overloaded => OVERLOADED_KIND,
         };
         output.put_u64_le(self.id);
         output.put_u8(kind);
@@ -217,6 +221,7 @@ impl PeerReply {
             }
             ABSENT_KIND => PeerOutcome::Absent,
             REFUSED_KIND => PeerOutcome::Refused,
+            OVERLOADED_KIND => PeerOutcome::Overloaded,
             kind => return Err(Error::Corrupt(format!("a peer's reply has kind={kind}"))),
         };
         Ok(Self { id, outcome })
@@ -268,8 +273,12 @@ mod tests {
             through_lsn: Lsn(3),
             bytes: "ab".into(),
         };
-        let outcomes =
-            [PeerOutcome::Image(image, EpochId(4)), PeerOutcome::Absent, PeerOutcome::Refused];
+        let outcomes = [
+            PeerOutcome::Image(image, EpochId(4)),
+            PeerOutcome::Absent,
+            PeerOutcome::Refused,
+            PeerOutcome::Overloaded,
+        ];
         for outcome in outcomes {
             check_round_trip(PeerReply { id: 5, outcome }, PeerReply::encode, PeerReply::decode);
         }

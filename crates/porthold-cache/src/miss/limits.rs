@@ -113,15 +113,17 @@ impl LoadLimits {
     ///
     /// A query's later reads have less time left than its first, so with one divisor a standing
     /// queue would serve first reads and refuse the rest. The reads of a query share an LSN.
+    /// A read that `is_for_peer` was classified by that peer.
     pub(crate) fn get_max_queue_time(
         &self,
         lsn: Lsn,
+        is_for_peer: bool,
         options: ReadOptions,
         now: Instant,
     ) -> Duration {
         let ReadOptions { deadline, priority } = options;
         let is_started = priority == Priority::Demand
-            && self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] == lsn;
+            && (is_for_peer || self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] == lsn);
         let is_standing = self.overloads[priority as usize].iter().any(|it| it.contains(&now));
         let divisor = if is_standing && !is_started { NEW_WORK_WAIT_DIVISOR } else { WAIT_DIVISOR };
         (deadline - now) / divisor

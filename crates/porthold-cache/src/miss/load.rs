@@ -316,10 +316,18 @@ impl Load {
                 Reply::Copy { source, result },
                 &BaseState::AwaitingCopy { source: awaited, .. },
                 _,
-            ) if source == awaited => match self.accept_copy(context, history, source, result) {
-                Ok(base) => self.base = BaseState::Ready(base),
-                Err(outcome) => self.drop_copy(context, source, outcome),
-            },
+            ) if source == awaited => {
+                // The source has met the same queue. Its fetches serve every cache, so they get the slots.
+                if let (Err(Error::Overloaded { .. }), Some(time)) =
+                    (&result, &mut self.plan.max_queue_time)
+                {
+                    *time /= 2;
+                }
+                match self.accept_copy(context, history, source, result) {
+                    Ok(base) => self.base = BaseState::Ready(base),
+                    Err(outcome) => self.drop_copy(context, source, outcome),
+                }
+            }
             (Reply::CopyTimeout, &BaseState::AwaitingCopy { source, deadline }, _)
                 if now >= deadline =>
             {

@@ -25,7 +25,7 @@ pub(crate) struct LoadPlan {
     /// The bytes to load. Less than the whole page is a fragment, which is neither shared nor cached.
     pub(super) range: Range<usize>,
     pub(crate) placement: Placement,
-    /// Set if the miss was admitted only because a copy source may have its page. It is then refused
+    /// Set if a copy source may have the page, and a service had a queue. The miss is then refused
     /// instead of queueing at a service for longer than this.
     pub(crate) max_queue_time: Option<Duration>,
 }
@@ -155,8 +155,10 @@ impl LoadPlan {
         timeout: Duration,
         now: Instant,
     ) -> PageRequest {
-        // Most of the time is left for the page service.
-        let deadline = now + timeout.min((self.options.deadline - now) / 4);
+        // Most of the time is left for the page service, unless the source may have to queue there itself.
+        let remaining_time = self.options.deadline - now;
+        let queue_time = self.max_queue_time.unwrap_or_default().min(remaining_time / 2);
+        let deadline = now + timeout.min((remaining_time / 4).max(queue_time * 3 / 2));
         PageRequest { deadline, ..self.create_page_request(min_lsn) }
     }
 

@@ -57,9 +57,11 @@ fn admit_miss(
     now: Instant,
 ) -> bool {
     let page = miss.slice.page;
-    let limits = &state.loads.limits;
-    let is_late =
-        |wait: Duration| !wait.is_zero() && wait > limits.get_max_queue_time(lsn, options, now);
+    let max_queue_time = state.loads.limits.get_max_queue_time(lsn, miss.is_for_peer, options, now);
+    if !miss.candidates.is_empty() {
+        miss.max_queue_time = Some(max_queue_time);
+    }
+    let is_late = |wait: Duration| wait > max_queue_time;
     let is_image_late = is_late(context.sources.find_images(page).estimate_wait(options.priority));
     let are_records_late = is_late(context.sources.get_records().estimate_wait(options.priority));
     if !(is_image_late || are_records_late)
@@ -74,9 +76,5 @@ fn admit_miss(
         ReadSource::LogRecords => true,
         _ => is_image_late,
     };
-    if is_late && !load.has_base() && !miss.candidates.is_empty() {
-        miss.max_queue_time = Some(state.loads.limits.get_max_queue_time(lsn, options, now));
-        return true;
-    }
-    !is_late
+    !is_late || (!load.has_base() && !miss.candidates.is_empty())
 }

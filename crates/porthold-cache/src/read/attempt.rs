@@ -23,7 +23,9 @@ pub(crate) struct Miss {
     output_offset: usize,
     /// The copy sources that may have its page.
     pub(crate) candidates: Candidates,
-    /// Set if it was admitted only because of `candidates`: for how long it may queue at a service.
+    /// Whether another cache has admitted it, and has set its deadline by how long it may queue.
+    pub(crate) is_for_peer: bool,
+    /// Set if it has `candidates` and a service has a queue: for how long it may queue there.
     pub(super) max_queue_time: Option<Duration>,
     /// Only a first attempt has `Any`.
     pub(super) policy: JoinPolicy,
@@ -40,6 +42,7 @@ impl Miss {
             slice_index,
             output_offset,
             candidates: Candidates::default(),
+            is_for_peer: false,
             max_queue_time: None,
             policy: JoinPolicy::Any,
             waiter_key: None,

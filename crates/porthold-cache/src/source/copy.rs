@@ -36,7 +36,7 @@ pub trait CopySource: Source<PageRequest, Option<PageCopy>> {
     fn get_name(&self) -> &'static str;
 
     /// Returns the longest that a miss waits for a reply. It is read once. A source may fail sooner, and a
-    /// miss never waits for over a quarter of its remaining time.
+    /// miss never waits for over a quarter of its remaining time, or three quarters while the page service has a queue.
     fn get_timeout(&self) -> Duration;
 
     /// Returns whether `page` is worth a request. It never blocks, and is called without the cache's

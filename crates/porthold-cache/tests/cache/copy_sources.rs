@@ -416,3 +416,53 @@ async fn invalid_repeated_or_too_many_names_are_refused() {
         assert!(matches!(builder.build(Lsn(0)), Err(Error::Invalid(_))), "{names:?}");
     }
 }
+
+/// Reads the first byte of `page` with `timeout`.
+async fn read_with_timeout(tiers: &Tiers, page: u64, timeout: Duration) -> Result<Lsn> {
+    let options = ReadOptions::new(Deadline::now() + timeout);
+    tiers.fixture.cache.snapshot().read(PageId(page), 0, &mut [0], options).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_gets_the_time_to_queue_at_an_overloaded_page_service() {
+    for (wait_ms, expected_ms) in [(0, 25), (10, 75)] {
+        let tiers = Tiers::new();
+        *tiers.service.expected_wait.lock() = Duration::from_millis(wait_ms);
+        *tiers.peer.reply.lock() = None;
+        let started_at = Instant::now();
+        read_with_timeout(&tiers, PAGE.0, TIMEOUT).await.unwrap();
+        assert_eq!(started_at.elapsed(), Duration::from_millis(expected_ms));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn miss_that_an_overloaded_source_refuses_leaves_a_long_queue_to_that_source() {
+    let tiers = Tiers::new();
+    *tiers.service.expected_wait.lock() = TIMEOUT * 2 / 5;
+    read_with_timeout(&tiers, 100, TIMEOUT).await.unwrap();
+
+    *tiers.peer.reply.lock() = Some(Err(Error::Overloaded { retry_after_ms: 0 }));
+    let result = read_with_timeout(&tiers, 200, TIMEOUT).await;
+    assert!(matches!(result, Err(Error::Overloaded { .. })), "{result:?}");
+
+    *tiers.service.expected_wait.lock() = TIMEOUT / 5;
+    read_with_timeout(&tiers, 300, TIMEOUT).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn standing_overload_does_not_take_a_read_for_a_peer_for_new_work() {
+    let tiers = Tiers::new();
+    *tiers.service.expected_wait.lock() = 10 * TIMEOUT;
+    for _ in 0..30 {
+        read_with_timeout(&tiers, UNLISTED_PAGE, TIMEOUT).await.unwrap_err();
+        sleep(TIMEOUT).await;
+    }
+    *tiers.service.expected_wait.lock() = TIMEOUT / 4;
+    read_with_timeout(&tiers, UNLISTED_PAGE, TIMEOUT).await.unwrap_err();
+
+    let slices = [Slice { page: PageId(UNLISTED_PAGE), offset: 0, length: 1 }];
+    let options = ReadOptions::new(Deadline::now() + TIMEOUT);
+    let snapshot = tiers.fixture.cache.snapshot();
+    let read = snapshot.start_read_without("peer", &slices, &mut [0], &mut [Lsn(0)], options);
+    assert!(read.unwrap().is_some());
+}
