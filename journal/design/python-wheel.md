@@ -13,4 +13,5 @@ The options below were compared by reading, not timed.
 | The reason of an error | `porthold_sqlite_take_error_code` tells whether the thread's last reason belongs to this error | `porthold_last_error()` alone would attach an old reason to a later error. On the failed connection it could also consume a deferred error |
 | `RETURNING` in autocommit | The cursor runs it between `BEGIN` and `COMMIT`, and keeps the rows | `autocommit_returning=1` makes an unfetched write look durable |
 | Tokens | Two signed cookies, for reads and for writes | With one, the late response to a read replaces the token of a later write. An unsigned token lets any client hold a worker for the whole timeout |
+| The default node | The first of this machine whose port is in use, found by a `bind` that never listens | A fixed one leaves a single machine down after a failover. A test connection for each request would fill the table of closed sockets |
 | Embedded computes | Only through a URI | As a fallback of `connect`, the second worker would be refused |

@@ -67,7 +67,7 @@ class ConnectTest(unittest.TestCase):
             self.assertEqual(output, "[(100,)]\n")
 
     def test_records_the_whole_name(self):
-        with self.assertRaises(sqlite3.OperationalError) as raised:
+        with self.assertRaisesRegex(sqlite3.OperationalError, "^porthold: ") as raised:
             porthold.connect("bank é", self.cluster.directory)
         self.assertIn(NAME, str(raised.exception))
 

@@ -167,7 +167,20 @@ print("balance", Account.objects.get(id=account.id).balance)
         self.assertEqual(connection.execute("SELECT * FROM bank_account").fetchall(), rows)
 
 
-class RestoreTest(unittest.TestCase):
+class FailureTest(unittest.TestCase):
+    def test_default_node_changes_after_the_primary_is_killed(self):
+        cluster = self.enterContext(Cluster("--replicas", "1", "--candidates", "1"))
+        cluster.run_manage("migrate")
+        server, client = self.enterContext(Server(cluster, None)), Client()
+        payer_id, payee_id = (client.create_account(server, 10) for _ in range(2))
+        self.assertEqual(client.read_balance(server, payer_id), 10)
+        cluster.run_command("fault", "kill", "primary")
+        client.make_payment(server, "after-kill", payer_id, payee_id)
+        # The worker's persistent connection still waits for the dead node, once.
+        with contextlib.suppress(urllib.error.HTTPError):
+            client.read_balance(server, payer_id)
+        self.assertEqual(client.read_balance(server, payer_id), 9)
+
     def test_session_that_saw_a_lost_payment_is_told_once(self):
         cluster = self.enterContext(Cluster("--replicas", "1"))
         cluster.run_manage("migrate")

@@ -5,8 +5,9 @@ import os
 import socket
 import sqlite3
 import tomllib
+from errno import EADDRINUSE, EADDRNOTAVAIL
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 _FILE_NAME = "cluster.toml"
 _COMPUTE_ROLES = ("primary", "replica")
@@ -19,14 +20,18 @@ class ClusterFile(NamedTuple):
     compute_addresses: tuple[tuple[str, str], ...]
 
     def find_local_node(self) -> str:
-        """Returns the name of the first compute node whose address belongs to this machine."""
-        for name, address in self.compute_addresses:
-            if _is_local_host(address.rpartition(":")[0].strip("[]")):
-                return name
-        raise sqlite3.OperationalError(
-            f"porthold: no compute node of cluster={str(self.path)!r} has an address of this "
-            "machine; start a replica here, or pass its name as node"
+        """Returns the first running compute node of this machine, or else its first."""
+        nodes = _list_local_nodes(self)
+        running_nodes = (
+            node for node in nodes if _try_bind(node.family, node.address) == EADDRINUSE
         )
+        return next(running_nodes, nodes[0]).name
+
+
+class _LocalNode(NamedTuple):
+    name: str
+    family: socket.AddressFamily
+    address: tuple[Any, ...]
 
 
 def read_cluster_file(cluster: str | os.PathLike[str]) -> ClusterFile:
@@ -48,17 +53,32 @@ def _parse_file(path: Path, text: str) -> ClusterFile:
     return ClusterFile(path, table["database"], addresses)
 
 
-# Only a match is remembered, since a failed name lookup can be temporary.
-_local_hosts: set[str] = set()
-
-
-def _is_local_host(host: str) -> bool:
-    if host not in _local_hosts:
+@functools.lru_cache
+def _list_local_nodes(cluster_file: ClusterFile) -> list[_LocalNode]:
+    nodes = []
+    for name, text in cluster_file.compute_addresses:
+        host, port = text.rsplit(":", 1)
         try:
-            family, kind, _, _, address = socket.getaddrinfo(host, 0, type=socket.SOCK_DGRAM)[0]
-            with socket.socket(family, kind) as probe:
-                probe.bind(address)
-        except OSError:
-            return False
-        _local_hosts.add(host)
-    return True
+            family, *_, address = socket.getaddrinfo(host.strip("[]"), port)[0]
+        except socket.gaierror:
+            continue
+        if _try_bind(family, address) != EADDRNOTAVAIL:
+            nodes.append(_LocalNode(name, family, address))
+    if not nodes:
+        raise sqlite3.OperationalError(
+            f"porthold: no compute node of cluster={str(cluster_file.path)!r} has an address of "
+            "this machine; start a replica here, or pass its name as node"
+        )
+    return nodes
+
+
+def _try_bind(family: socket.AddressFamily, address: tuple[Any, ...]) -> int | None:
+    """Returns the error number of a bind. EADDRINUSE means that a process listens on `address`."""
+    with socket.socket(family) as probe:
+        # With this option, a socket that does not listen keeps no starting node from binding.
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            probe.bind(address)
+        except OSError as error:
+            return error.errno
+    return None

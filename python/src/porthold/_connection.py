@@ -17,6 +17,8 @@ _TOKEN_PATTERN = re.compile(
 _WRITE_KEYWORDS = ("INSERT", "UPDATE", "DELETE", "REPLACE")
 # The value of `sqlite3.LEGACY_TRANSACTION_CONTROL`, the only mode before Python 3.12.
 _LEGACY_TRANSACTION_CONTROL = -1
+# SQLite puts this before the reason of any failed open, although the extension has loaded.
+_OPEN_ERROR_PREFIX = "automatic extension loading failed: "
 
 
 @functools.lru_cache(maxsize=1024)
@@ -117,6 +119,13 @@ class Cursor(sqlite3.Cursor):
 
 class Connection(sqlite3.Connection):
     """A connection whose errors have Porthold's reason, with the methods of a session."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        try:
+            super().__init__(*arguments, **options)
+        except sqlite3.Error as error:
+            error.args = (str(error).removeprefix(_OPEN_ERROR_PREFIX),)
+            raise
 
     def get_token(self) -> int:
         """Returns a session token that covers all that this connection has read or committed."""

@@ -32,7 +32,7 @@ def connect(
     Args:
         name: The name that the database's first commit recorded, or will record.
         cluster: A cluster file, or the directory of `porthold up`.
-        node: The compute node whose cache is read. The default is the first on this machine.
+        node: The compute node whose cache is read. The default is the first that runs on this machine.
         read_only: Refuses writes, and reads what the node has replayed without asking the log.
         timeout: The seconds that a statement waits for the write lock, or for the cluster.
         factory: The class of the connection.
