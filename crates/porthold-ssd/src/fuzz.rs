@@ -64,7 +64,7 @@ fn use_store(store: &mut Store, layout: &Layout, old_area: &[u8]) {
             through_lsn: Lsn(0),
             bytes: bytes.clone(),
         },
-        is_speculative: false,
+        is_scan: false,
     };
     store.advance_position((0..6).map(create_candidate).collect(), &[], LogPosition::default());
     store.seal_block(true);

@@ -176,8 +176,7 @@ impl SsdTier {
         {
             return;
         }
-        let is_speculative = is_scan || priority == Priority::Prefetch;
-        let candidate = Candidate { image: image.clone(), is_speculative };
+        let candidate = Candidate { image: image.clone(), is_scan };
         if !self.shared.update_inbox(|inbox| inbox.push_candidate(candidate)) {
             self.shared.counters.increment(Counter::RejectedPages);
         }

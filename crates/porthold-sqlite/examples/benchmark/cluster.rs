@@ -41,6 +41,17 @@ impl BenchmarkCluster {
         Self::start_with_spec(spec, create_file)
     }
 
+    /// Like [`Self::start`], with an SSD tier in `ssd_directory` for the embedded compute.
+    pub fn start_with_ssd(
+        ssd_directory: &Path,
+        create_file: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<Self> {
+        let mut spec = ClusterSpec { has_primary: false, replica_count: 0, ..Default::default() };
+        spec.settings.ssd_cache_size = bytesize::ByteSize::gib(1);
+        spec.settings.ssd_cache_directory = Some(ssd_directory.into());
+        Self::start_with_spec(spec, create_file)
+    }
+
     fn start_with_spec(
         mut spec: ClusterSpec,
         create_file: impl FnOnce(&Path) -> Result<()>,

@@ -20,6 +20,8 @@ const PAYMENTS_PER_DAY: i64 = 100_000;
 /// Longer than any fetch, so that the unused prefetches of a query are counted as its own.
 const SETTLE_TIME: Duration = Duration::from_millis(50);
 
+const SSD_WRITE_TIME: Duration = Duration::from_millis(1200);
+
 const NODE_NAME: &str = "replica-0";
 const WARM_RUN_COUNT: usize = 5;
 /// A query that takes longer is timed once.
@@ -79,6 +81,9 @@ pub struct Arguments {
     /// Read a compute node's cache instead of an embedded compute's.
     #[arg(long)]
     node: bool,
+    /// Give the compute an SSD tier, and time each query on that instead of on a warm cache.
+    #[arg(long, conflicts_with = "node")]
+    ssd: bool,
 }
 
 struct Measurement {
@@ -91,19 +96,28 @@ struct Measurement {
 
 pub fn run_cold_queries(arguments: &Arguments) -> Result<()> {
     let create_file = |path: &Path| create_payments(path, arguments.payments);
+    let ssd_directory = tempfile::tempdir()?;
     let cluster = match arguments.node {
         true => BenchmarkCluster::start_with_computes(create_file)?,
+        false if arguments.ssd => {
+            BenchmarkCluster::start_with_ssd(ssd_directory.path(), create_file)?
+        }
         false => BenchmarkCluster::start(create_file)?,
     };
     let uri = cluster.get_uri(&match arguments.node {
         true => format!("node={NODE_NAME}"),
         false => "role=replica".into(),
     });
-    let replica =
-        Replica { database: Database::open(&uri)?, cluster: &cluster, is_node: arguments.node };
+    let replica = Replica {
+        database: Database::open(&uri)?,
+        cluster: &cluster,
+        is_node: arguments.node,
+        has_ssd: arguments.ssd,
+    };
     let mut random = SmallRng::seed_from_u64(1);
+    let tier_name = if arguments.ssd { "SSD" } else { "warm" };
     println!(
-        "query           cold ms: median, max   warm ms  local ms   fetches  needed  max ratio"
+        "query           cold ms: median, max   {tier_name:>4} ms  local ms   fetches  needed  max ratio"
     );
     for (name, payments_per_value, sql) in QUERIES {
         let mut measurements = Vec::new();
@@ -139,6 +153,7 @@ struct Replica<'a> {
     database: Database,
     cluster: &'a BenchmarkCluster,
     is_node: bool,
+    has_ssd: bool,
 }
 
 impl Replica<'_> {
@@ -181,6 +196,22 @@ fn time_warm_query(
     Ok((rows, shortest_time))
 }
 
+/// Times a query whose pages are on the SSD, and except for the schema not in memory.
+fn time_query_on_ssd(
+    database: &Database,
+    sql: &str,
+    parameter: i64,
+) -> Result<(Vec<Vec<Value>>, Duration)> {
+    // Until then the tier has some of them in its write buffers.
+    std::thread::sleep(SSD_WRITE_TIME);
+    let compute = database.compute();
+    compute.cache().resize(0)?;
+    compute.cache().resize(compute.config().cache.capacity_bytes)?;
+    let connection = database.connect()?;
+    connection.prepare_cached(sql)?;
+    time_query(&connection, sql, parameter)
+}
+
 /// Only the schema is cached when the cold query starts.
 fn measure_query(
     replica: &Replica<'_>,
@@ -203,7 +234,11 @@ fn measure_query(
     let (cold_rows, cold_time) = time_query(&connection, sql, parameter)?;
     std::thread::sleep(SETTLE_TIME);
     let fetch_count = replica.count_fetches()? - initial_count;
-    let (warm_rows, warm_time) = time_warm_query(&connection, sql, parameter)?;
+    let (warm_rows, warm_time) = if replica.has_ssd {
+        time_query_on_ssd(&replica.database, sql, parameter)?
+    } else {
+        time_warm_query(&connection, sql, parameter)?
+    };
     ensure!(
         cold_rows == expected_rows && warm_rows == expected_rows,
         "the result differs from the local file's for parameter={parameter}: {sql}"

@@ -4,7 +4,7 @@
 //! cargo build --release --workspace --bins --lib --examples
 //! target/release/examples/benchmark payments [--faults]
 //! target/release/examples/benchmark compare
-//! target/release/examples/benchmark cold [--node]
+//! target/release/examples/benchmark cold [--node | --ssd]
 //! target/release/examples/benchmark commits
 //! target/release/examples/benchmark dashboards
 //! ```

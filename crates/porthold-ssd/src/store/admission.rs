@@ -3,8 +3,8 @@
 //! | The tier is | Admits |
 //! |---|---|
 //! | Under half full | Every page |
-//! | Fuller | Pages that a query waited for, outside scans |
-//! | Evicting pages that are still valid | Such pages on their second load within about one tier's worth |
+//! | Fuller | Pages outside scans |
+//! | Evicting pages that are still valid | Such pages that it recently rejected |
 
 use porthold_core::{PageId, PageImage};
 use rand::Rng;
@@ -18,8 +18,8 @@ use crate::metrics::Counter;
 /// A page that the cache loaded.
 pub(crate) struct Candidate {
     pub image: PageImage,
-    /// Whether it is part of a scan, or no read waited for it.
-    pub is_speculative: bool,
+    /// Whether it is part of a sequential scan.
+    pub is_scan: bool,
 }
 
 pub(super) struct Admission {
@@ -80,7 +80,7 @@ impl Store {
 
     fn should_admit(&mut self, candidate: &Candidate) -> bool {
         let is_evicting = self.admission.evicted_sequence.is_some();
-        if candidate.is_speculative {
+        if candidate.is_scan {
             return !is_evicting && self.page_count < self.layout.count_slots() / 2;
         }
         !is_evicting || self.admission.record_load(candidate.image.page, &mut self.random)
@@ -93,9 +93,7 @@ impl Store {
         let is_near_eviction = |evicted_sequence: u64| {
             segment.ids.sequence <= evicted_sequence + self.segments.len() as u64 / 4
         };
-        if !candidate.is_speculative
-            && self.admission.evicted_sequence.is_some_and(is_near_eviction)
-        {
+        if !candidate.is_scan && self.admission.evicted_sequence.is_some_and(is_near_eviction) {
             return true;
         }
         let memory_bytes: usize =

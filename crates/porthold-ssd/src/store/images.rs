@@ -17,7 +17,7 @@ const WRITE_SLOT_COUNT: usize = 64;
 /// The segments that an eviction compares.
 const SAMPLE_COUNT: usize = 64;
 
-/// A segment whose images are in memory. Reads use those.
+/// A segment whose images are in memory. Reads use those that are not yet written.
 pub(super) struct StagedSegment {
     segment_index: usize,
     slots: Vec<Bytes>,
@@ -34,7 +34,8 @@ pub(crate) struct ImageWriteId {
 impl Store {
     pub(super) fn find_staged_slot(&self, slot: SlotId) -> Option<&Bytes> {
         let (segment_index, position) = self.layout.split_slot(slot);
-        self.find_staged_segment(segment_index)?.slots.get(position)
+        let staged = self.find_staged_segment(segment_index)?;
+        staged.slots.get(position).filter(|_| position >= staged.written_count)
     }
 
     fn find_staged_segment(&self, segment_index: usize) -> Option<&StagedSegment> {

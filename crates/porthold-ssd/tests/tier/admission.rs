@@ -40,7 +40,7 @@ async fn replaces_its_working_set_with_one_that_is_read_repeatedly() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn gives_prefetches_only_half_of_its_space_and_commits_none() {
+async fn gives_a_scan_only_half_of_its_space_and_commits_none() {
     let machine = Machine::new(16 << 20);
     let process = machine.start_idle_process().await;
     let lsn = machine.log.end_lsn();
@@ -48,7 +48,7 @@ async fn gives_prefetches_only_half_of_its_space_and_commits_none() {
     process.count_fetches_with(0..100, lsn, Priority::Commit).await;
     wait_until_idle().await;
     assert_eq!(process.get_metric("ssd_pages"), 0);
-    process.count_fetches_with(0..3000, lsn, Priority::Prefetch).await;
+    process.count_fetches_with(0..3000, lsn, Priority::Demand).await;
     wait_until_idle().await;
     assert_eq!(process.get_metric("ssd_pages"), process.get_metric("ssd_capacity_pages") / 2);
 }
