@@ -19,6 +19,22 @@ The prefetch is shared, and each backend has a `PageLoader`.
 | `fork` | The shared tables are behind one mutex that `pthread_atfork` holds across the call | Refusing the child, as for an embedded compute, rules out `gunicorn --preload` |
 | A prefetch's reply | One byte. The page arrives in shared memory. After a prefetched page has missed, as one does that has changed since the snapshot, replies are whole pages | Whole pages always: the unread replies of a query that stops early would stay in the node's shared buffers |
 
+## Measurements
+
+`benchmark cold --node` on 1.08 GB, on 32 cores at a load average of 55 to 90, so only the counts are reliable. Each cell is the median and the worst of three or five parameters.
+Run 1 still had the node's readahead. In run 3, the local file's warm queries took up to 13 times as long as in run 2.
+
+| Query | Run 1, cold ms | Run 2 | Run 3 | Most fetches for each page, runs 2 and 3 | Warm ms, and the local file's, run 2 |
+|---|---|---|---|---|---|
+| `history` | 36, 47 | 56, 61 | 55, 68 | 1.00 | 0.034, 0.046 |
+| `join` | 104, 123 | 95, 99 | 230, 349 | 1.39 | 0.14, 0.11 |
+| `merchant_total` | 134, 172 | 183, 197 | 456, 908 | 1.01 | 2.9, 6.2 |
+| `last_three` | | 27, 34 | 32, 35 | 4.89 | 0.011, 0.015 |
+
+`history` was slower in both runs with prefetches at the lowest priority. On 249 MB with that priority it took 38 ms, so load is the likelier cause, but no quiet run has separated them.
+
+An open, one lookup and a close took 0.60 and 0.73 ms, against 0.22 and 0.24 ms on the local file, and 3 ms on an embedded replica. The open's round trip to the log is the likely difference.
+
 ## URI parameters
 
 | Driver, by its source | Takes for itself | Change |
