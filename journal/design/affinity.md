@@ -98,8 +98,23 @@ Three pairs of runs each, the two of a pair at the same time:
 | | Each step | 0.06 to 0.09 | 63 to 84 | 47 to 63 |
 
 It cuts fetches by a factor of 25 where the fleet's memory holds the data and one cache does not. Elsewhere it loses. With uniform reads the client needs 22 to 25% more CPU. Where everything fits,
-a replica has only its own pages cached, so each stall of another costs fetches, and p99 was higher in all three pairs. So it is not the default. A step whose pages are
+a replica has only its own pages cached, so each stall of another costs fetches, and p99 was higher in all three pairs. So it was not made the default. A step whose pages are
 scattered is not split among their owners, and gains only for its first page.
+
+## The default for a query with no key
+
+Neither fixed choice wins everywhere, so each client now measures both (bd139ce1).
+
+| Signal | Why not, or why |
+|---|---|
+| A flag in each reply that a peer supplied the page | It changes the protocol, and says nothing of what the owner costs: it may lag, or be further away |
+| The replicas' hit ratios | Routing changes them, so the choice would oscillate |
+| The latency of random trials | Chosen. One read in 32 goes to either target, and the geometric means of 64 each are compared. It measures the goal itself |
+
+Only the last was built. With `peer_reads = false` the trials find no gain, since an owner has its pages only once the reads go there, so `route_each_step` remains.
+A fleet that starts cold routes each step even if its data would fit in every cache, until the trials have warmed those caches. That was not measured.
+
+Keyless reads are hedged too, first after 25 ms and not 5: away from its owner a read often waits for a fetch, and a quiet connection cannot tell that from a pause.
 
 ## Deliberate breaks
 

@@ -43,6 +43,8 @@ The handover does not depend on `prewarm`. That setting was turned off in fleets
 
 **A list outlived its warming.** Lists were recomputed when a replica started to warm, but not when it finished. Its next process, if it started before the periodic refresh,
 took that old list for its own and loaded nothing: 552 of 2,300 pages missed in one run of the tests on two cores. The end of a warming now recomputes the lists too.
+A review by someone else found that fix (0178e50f) correct, with two remarks. Each replacement now costs the other replicas a second scan of their frames. And until that scan ends, which takes seconds with 48 GB,
+a replica that restarts again still gets the old list. That costs fetches only.
 
 ## Prewarm
 

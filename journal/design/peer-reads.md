@@ -33,6 +33,8 @@ replica fetches for a peer only a page that it owns in its own view, and otherwi
 
 ## When to stop waiting
 
+These are the first rules. [Peer hedging](peer-hedging.md) replaced most of them.
+
 An owner's hit takes 0.4 ms and its fetch up to 5 ms, or far longer under overload, so one timeout cannot serve both. The owner therefore acknowledges each frame at once, with the hits.
 
 | Option | Result |
@@ -112,7 +114,7 @@ Runs of the traces with peers were measured for 15 s, and all others for 4 s. Th
 so nothing is batched. A peer read is then four system calls and three wake-ups, one of them for the injected delay, and took about 70 us of CPU on this machine, where a whole step that hits takes 35. A profile on an Intel machine was flat: 39% in the
 kernel, and no function above 5%. Twelve replicas that share 32 CPUs have since been given two threads each. That, lower rates, and the skipped lookups above were not measured on an idle machine.
 
-**The default for a query with no key** stays peer reads. `route_each_step` needs half the messages, and is far better on `scattered-steps`. But it costs the client 22 to 25% more CPU on uniform reads, where peers are bypassed,
+**The default for a query with no key** stayed peer reads, until the client learned to [choose](affinity.md#the-default-for-a-query-with-no-key). `route_each_step` needs half the messages, and is far better on `scattered-steps`. But it costs the client 22 to 25% more CPU on uniform reads, where peers are bypassed,
 it helps only the first page of a step, and it exists only in the client library. The two work together: with both, a step that goes to another replica than its owner no longer fetches.
 
 **`fleet-cache` with peers alone** was run only at a quarter of its pages, caches and rates, once, on a shared Intel machine with a load average of 50 to 100. The run was not valid.

@@ -37,6 +37,8 @@ Fetches took 8 to 15 ms, so that peers were used. Each row is one run on a busy 
 
 ## Leads
 
+The first is fixed: see [peer hedging](../design/peer-hedging.md).
+
 - **Until an owner detects that it is cut off from the page nodes, each miss of its pages waits 20 hedge delays**, 103 to 108 ms with fetches of 1 to 5 ms. No read fails.
   With one sequential reader and three replicas, on a busy machine:
 

@@ -1,0 +1,60 @@
+# Where a peer read's time goes
+
+## The problem
+
+With [peer reads](peer-reads.md), `scattered-steps` had a p99 of 23 to 51 ms against a goal of 10, although almost no query fetched.
+The guess was that a peer read crosses threads and runtimes, and that removing those hand-offs would fix it.
+
+## The guess was wrong
+
+A peer read is already issued and completed on the worker that has the query, and served on the worker that has the owner's socket.
+`experiments/fleet_profile.py` on an idle 32-vCPU AMD EPYC machine, at commit d2673764, one run each:
+
+| Scenario | Worker threads | On a CPU | Waiting for one | Sleeps a second | Query p50, p99, ms | CPU a query, us | Fetches a query |
+|---|---|---|---|---|---|---|---|
+| `scattered-steps`, 16,000 queries/s | 16 | 12.8 | 1.0 | 26,000 | 10.9, 23.2 | 815 | 0.017 |
+| `scattered-reports`, 18,000 | 24 | 14.3 | 6.9 | 33,000 | 30, 94 | 808 | 2.5 |
+| The same, pinned | 12 | 11.4 | 0.5 | 10,000 | 19.2, 48.8 | 653 | 1.66 |
+
+The threads were 80% and 95% busy, and slept once in five steps. So the time is not in wake-ups, but in queueing for busy threads. The typical query had 8.5 steps of 1.3 ms,
+of which 0.25 were the injected delay. A step passed a replica's thread four times, and waited about 0.2 ms each time. The slowest 1% took twice as long, with 12 steps and no fetch.
+
+## A step's CPU time
+
+`perf record --call-graph dwarf` of four replicas with one thread each, at a rate at which little was batched. The machine was shared, so only the shares count.
+
+| Part | Share |
+|---|---|
+| Sending to peers and to the page service (`sendmsg`), with the loopback's delivery and the receiver's wake-up | 20% |
+| Sending to and receiving from clients (io_uring, `send`, `recv`) | 19% |
+| Receiving from peers, the page service and the log | 9% |
+| `epoll_wait` and the context switch | 10% |
+| Parsing, the hit path and starting the miss | 8% |
+| Installing the image and answering the waiter | 7% |
+| The owner's read and its encoding | 3.5% |
+| Replay, at 2,000 commits/s, and the eviction tuner | 6.5% |
+| The injected delay's timer | 1% |
+
+A step that misses is three TCP sends and three receives on the replicas, and those are about 60% of its 80 to 90 us. The limit of 8 us for a request and its reply
+was measured with threads that never sleep and whose caches are warm. Here one send takes about 9 us.
+
+## What stands in the way
+
+Eight replicas with two workers have 112 connections to their peers, and each carries a read every millisecond. To put two reads in a packet, each would wait a millisecond, and a step may take 0.8.
+With forty replicas a connection is quieter still. So the packets cannot be shared, and only [sending the step to the owner](affinity.md#the-default-for-a-query-with-no-key) removes two of the three.
+
+| Idea | Why it was not built |
+|---|---|
+| Not caching a copy until its second miss | Installing is under 4% of the profile, and a page that is read twice would cost two peer reads |
+| One timer descriptor for all of a worker's injected delays | 1% |
+| Suppressing the acknowledgement of a reply | A test showed that the kernel sends one only after two replies in a row |
+| Unix sockets between replicas of one machine | It would speed up only the benchmark |
+| A cheaper replay | At 20,000 commits/s it took 0.10 cores, or 5 us a commit: 31% applying, 23% the transport and 13% wake-ups. No part is large |
+
+## What was changed
+
+**One timer for a worker's links.** Each read armed a Tokio timer of 5 ms. Tokio 1.55 writes to its event descriptor whenever a new timer is the earliest, even from the runtime's own thread,
+which costs a system call and an empty `epoll_wait`. The links now share one timer, which is armed about 200 times a second. Its gain was not measured by itself.
+
+**The injected delay counted one wait twice.** The owner read a frame, and then held it for 300 us, so a read waited for a busy thread before the delay and again after it. Behind a real network it waits once.
+A frame now has its sender's clock. The owner takes the fastest frame so far to have been read as it arrived, and starts each delay at the frame's estimated arrival. This corrects the benchmark, and is no gain of the product.
