@@ -3,13 +3,16 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::{DatabaseId, FileFormat, compute_checksum};
 use porthold_net::Credentials;
+use porthold_protocol::version::PROTOCOL_VERSIONS;
 use porthold_server::TEMPORARY_FILE_NAME;
 
+use crate::cluster_version::{VERSION_FILE, VersionRecord};
 use crate::error::PathContext;
 use crate::files::{
     create_directory, is_device_error, list_entries, remove_directory, remove_file,
@@ -26,8 +29,8 @@ const IDENTITY_FORMAT: FileFormat = FileFormat { magic: *b"PHLDNODE", version: 1
 const IDENTITY_FILE: &str = "identity";
 pub(crate) const ROLE_DIRECTORY: &str = "data";
 pub(crate) const REBUILD_MARKER_FILE: &str = "rebuilding";
-const NODE_ENTRIES: [&str; 4] =
-    [IDENTITY_FILE, PARAMETERS_FILE, ROLE_DIRECTORY, REBUILD_MARKER_FILE];
+const NODE_ENTRIES: [&str; 5] =
+    [IDENTITY_FILE, PARAMETERS_FILE, VERSION_FILE, ROLE_DIRECTORY, REBUILD_MARKER_FILE];
 /// Delays a start without stored parameters while no log node answers.
 const PARAMETERS_TIMEOUT: Duration = Duration::from_secs(2);
 const PARAMETERS_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -58,6 +61,9 @@ pub struct DataDirectory {
     has_identity: bool,
     /// Whether this is a service that starts on an empty disk of an existing database.
     needs_rebuild: bool,
+    version_record: Arc<VersionRecord>,
+    /// The lowest cluster version to start with.
+    initial_version: u32,
     _lock: File,
 }
 
@@ -67,7 +73,7 @@ impl DataDirectory {
     /// # Errors
     ///
     /// [`Error::Invalid`] if it is in use, belongs to another database or node, holds unrelated
-    /// files, or holds data although `create` asks for a new database.
+    /// files, was finalized by a later release, or holds data although `create` asks for a new database.
     pub fn lock(
         path: &Path,
         database: DatabaseId,
@@ -113,7 +119,11 @@ impl DataDirectory {
         let path = std::path::absolute(path).describe("resolve", path)?;
         let shared_memory_path = locate_shared_memory(&path, database, name);
         let needs_rebuild = !has_data && !create && !node.role.is_compute();
+        // A new database has no earlier release to return to. The other roles follow its log nodes.
+        let is_new_log = create && node.role == Role::Log;
         Ok(Self {
+            version_record: VersionRecord::load(&path, database)?.into(),
+            initial_version: if is_new_log { PROTOCOL_VERSIONS.max } else { PROTOCOL_VERSIONS.min },
             path,
             shared_memory_path,
             identity,
@@ -217,8 +227,17 @@ impl DataDirectory {
         if !self.has_identity {
             write_file(&self.path.join(IDENTITY_FILE), &self.identity, true)?;
         }
+        // A node must start on a full disk, since only it can free the space.
+        if let Err(error) = self.version_record.raise_version(self.initial_version) {
+            tracing::warn!(%error, "cannot record the cluster version until the next start");
+        }
         sync_node_directory(&self.path)?;
         Ok(role_directory)
+    }
+
+    /// Returns the directory's record of the cluster version.
+    pub fn get_version_record(&self) -> Arc<VersionRecord> {
+        self.version_record.clone()
     }
 }
 
@@ -314,7 +333,7 @@ pub(crate) fn has_role_files(path: &Path) -> bool {
 /// Removes a node's own files from its directory `path`, the identity last.
 pub(crate) fn remove_node_files(path: &Path) -> Result<()> {
     remove_directory(&path.join(ROLE_DIRECTORY))?;
-    [REBUILD_MARKER_FILE, PARAMETERS_FILE, IDENTITY_FILE]
+    [REBUILD_MARKER_FILE, PARAMETERS_FILE, VERSION_FILE, IDENTITY_FILE]
         .iter()
         .try_for_each(|name| remove_file(&path.join(name)))
 }

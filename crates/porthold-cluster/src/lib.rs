@@ -5,6 +5,7 @@
 
 mod backup;
 mod cluster;
+mod cluster_version;
 mod commit_writer;
 mod data_directory;
 mod error;
@@ -25,6 +26,7 @@ mod supervisor_client;
 
 pub use backup::{ExportSummary, ImportFile, Manifest, TransferProgress};
 pub use cluster::{Cluster, write_cluster_file};
+pub use cluster_version::{VersionRecord, wait_for_cluster_version};
 pub use data_directory::{DataDirectory, RebuildMarker, StoppedDirectory};
 pub use error::{Error, Result};
 pub use fault::{Fault, FaultAction};

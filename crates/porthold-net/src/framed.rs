@@ -120,11 +120,13 @@ impl Transport {
         let has_version = !stream.peek_byte().await.ok()?.is_ascii_uppercase();
         if has_version {
             let peer = stream.describe_client();
-            negotiate_version(&mut stream, &peer).await.ok()?;
+            permit.record_versions(&peer, negotiate_version(&mut stream, &peer).await.ok()?);
         }
         if stream.peek_byte().await.ok()? == FRAMED_MARKER && !services.is_empty() {
-            let stream =
+            let version = stream.version;
+            let mut stream =
                 PeerStream::new(stream.stream, self.isolation.clone(), Some(permit.clone()));
+            stream.version = version;
             let _ = self.clone().serve_framed(stream, services, Access::ReadWrite).await;
             return None;
         }

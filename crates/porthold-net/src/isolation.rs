@@ -56,6 +56,7 @@ pub struct PeerStream {
     pub(crate) stream: Stream,
     /// A byte that was read to tell the protocol, and that the next read returns.
     pub(crate) first_byte: Option<u8>,
+    pub(crate) version: u32,
     isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
     permit: Option<Arc<ConnectionPermit>>,
@@ -67,7 +68,12 @@ impl PeerStream {
         isolation: Arc<Isolation>,
         permit: Option<Arc<ConnectionPermit>>,
     ) -> Self {
-        Self { stream, first_byte: None, isolation, healed: None, permit }
+        Self { stream, first_byte: None, version: 0, isolation, healed: None, permit }
+    }
+
+    /// Returns the protocol version that both ends have chosen, or 0 for a stock HTTP client.
+    pub fn get_version(&self) -> u32 {
+        self.version
     }
 
     /// Returns the next byte, and keeps it in `first_byte`.

@@ -35,7 +35,7 @@ pub use keepalive::KEEPALIVE_TIMEOUT;
 pub use listener::{
     Accept, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
 };
-pub use negotiation::VersionMismatch;
+pub use negotiation::{OUTDATED_CONNECTIONS_METRIC, VersionMismatch};
 pub use server::require_write_access;
 pub use socket::Socket;
 pub use stream::{Stream, configure_socket, convert_unix_stream};

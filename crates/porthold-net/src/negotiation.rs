@@ -3,17 +3,21 @@
 //! Each end sends its preface, and acts on nothing that the other sends unless their ranges overlap.
 //! See `journal/design/version-negotiation.md`.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use futures::TryFutureExt;
 use parking_lot::Mutex;
 use porthold_core::metrics::Registry;
-use porthold_protocol::version::{PREFACE_MAGIC, PROTOCOL_VERSIONS, Preface, VersionRange};
+use porthold_protocol::version::{
+    PREFACE_MAGIC, PROTOCOL_VERSIONS, Preface, VersionRange, get_offered_versions,
+};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_util::io::{ReaderStream, StreamReader};
 
-use crate::Credentials;
+use crate::{Credentials, PeerStream};
 
 /// The first bytes of a TLS alert and of a TLS handshake.
 const TLS_RECORD_TYPES: [u8; 2] = [21, 22];
@@ -24,6 +28,42 @@ const REPORT_DURATION: Duration = Duration::from_secs(60);
 
 /// The process's refused connections, in both directions.
 static REFUSALS: Mutex<Refusals> = Mutex::new(Refusals { count: 0, last: None, logged_at: None });
+
+/// The gauge of the open connections whose peer lacks this build's newest version.
+pub const OUTDATED_CONNECTIONS_METRIC: &str = "outdated_connections";
+
+static OUTDATED_COUNT: AtomicU64 = AtomicU64::new(0);
+/// When an outdated peer was last logged, by its host.
+static OUTDATED_HOSTS: Mutex<BTreeMap<String, Instant>> = Mutex::new(BTreeMap::new());
+
+/// Counts in [`OUTDATED_CONNECTIONS_METRIC`] until it is dropped.
+#[derive(Debug)]
+pub(crate) struct OutdatedConnection(());
+
+impl OutdatedConnection {
+    /// Returns `None` if `versions` include this build's newest.
+    pub(crate) fn detect(peer: &str, versions: VersionRange) -> Option<Self> {
+        if versions.max >= PROTOCOL_VERSIONS.max {
+            return None;
+        }
+        let host = peer.rsplit_once(':').map_or(peer, |(host, _)| host);
+        let mut hosts = OUTDATED_HOSTS.lock();
+        hosts.retain(|_, logged_at| logged_at.elapsed() < REPORT_DURATION);
+        if !hosts.contains_key(host) {
+            hosts.insert(host.into(), Instant::now());
+            drop(hosts);
+            tracing::info!(peer, %versions, "accepted a connection from an earlier release");
+        }
+        OUTDATED_COUNT.fetch_add(1, Ordering::Relaxed);
+        Some(Self(()))
+    }
+}
+
+impl Drop for OutdatedConnection {
+    fn drop(&mut self) {
+        OUTDATED_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
 
 struct Refusals {
     count: u64,
@@ -36,6 +76,7 @@ struct Refusals {
 pub struct VersionMismatch {
     peer: String,
     peer_versions: Option<VersionRange>,
+    own_versions: VersionRange,
 }
 
 impl fmt::Display for VersionMismatch {
@@ -45,7 +86,7 @@ impl fmt::Display for VersionMismatch {
             Some(versions) => write!(formatter, "speaks protocol versions {versions}")?,
             None => write!(formatter, "sent no protocol versions, like releases before 0.3.0")?,
         }
-        write!(formatter, ", and this build speaks {PROTOCOL_VERSIONS}")
+        write!(formatter, ", and this build speaks {}", self.own_versions)
     }
 }
 
@@ -54,7 +95,10 @@ impl std::error::Error for VersionMismatch {}
 impl VersionMismatch {
     /// Returns the error for `peer`, after adding it to the process's log, status and metrics.
     pub fn record_refusal(peer: &str, peer_versions: Option<VersionRange>) -> Self {
-        let (error, now) = (Self { peer: peer.into(), peer_versions }, Instant::now());
+        let (error, now) = (
+            Self { peer: peer.into(), peer_versions, own_versions: get_offered_versions() },
+            Instant::now(),
+        );
         let mut refusals = REFUSALS.lock();
         refusals.count += 1;
         refusals.last = Some((now, error.clone()));
@@ -73,8 +117,10 @@ impl VersionMismatch {
         Some(format!("refused a connection {} s ago: {error}", age.as_secs()))
     }
 
-    /// Adds the count of the process's refusals.
+    /// Adds the counts of the process's refusals and outdated connections.
     pub fn collect_metrics(registry: &mut Registry) {
+        let help = "Accepted connections from an earlier release, which finalizing would cut off.";
+        registry.add_gauge(OUTDATED_CONNECTIONS_METRIC, help, &OUTDATED_COUNT);
         registry.add_counter(
             "incompatible_connections_total",
             "Connections refused for lack of a common protocol version.",
@@ -89,21 +135,33 @@ impl VersionMismatch {
     }
 }
 
-/// Runs either end of the exchange with `peer`, and returns the version that both ends choose.
+/// Runs either end of the exchange with `peer`, and sets the version of `stream`. Returns the peer's versions.
 pub(crate) async fn negotiate_version(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    stream: &mut PeerStream,
     peer: &str,
-) -> io::Result<u32> {
-    send_preface(stream).await?;
-    receive_preface(stream, peer).await
+) -> io::Result<VersionRange> {
+    // The cluster version may rise meanwhile, and both ends must choose from the same ranges.
+    let own_versions = get_offered_versions();
+    send_preface(stream, own_versions).await?;
+    let peer_versions;
+    (stream.version, peer_versions) = receive_preface(stream, own_versions, peer).await?;
+    Ok(peer_versions)
 }
 
-async fn send_preface(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-    stream.write_all(PROTOCOL_VERSIONS.encode_preface().as_flattened()).await?;
+async fn send_preface(
+    stream: &mut (impl AsyncWrite + Unpin),
+    versions: VersionRange,
+) -> io::Result<()> {
+    stream.write_all(versions.encode_preface().as_flattened()).await?;
     stream.flush().await
 }
 
-async fn receive_preface(stream: &mut (impl AsyncRead + Unpin), peer: &str) -> io::Result<u32> {
+/// Returns the version that both ends choose, and the peer's versions.
+async fn receive_preface(
+    stream: &mut (impl AsyncRead + Unpin),
+    own_versions: VersionRange,
+    peer: &str,
+) -> io::Result<(u32, VersionRange)> {
     let mut preface = Preface::default();
     let bytes = preface.as_flattened_mut();
     let length = stream.read(bytes).await?;
@@ -115,8 +173,9 @@ async fn receive_preface(stream: &mut (impl AsyncRead + Unpin), peer: &str) -> i
         stream.read_exact(&mut bytes[length..]).await?;
     }
     let peer_versions = VersionRange::decode_preface(preface);
-    (peer_versions.and_then(|versions| PROTOCOL_VERSIONS.find_common_version(versions)))
-        .ok_or_else(|| io::Error::other(VersionMismatch::record_refusal(peer, peer_versions)))
+    (peer_versions
+        .and_then(|versions| Some((own_versions.find_common_version(versions)?, versions))))
+    .ok_or_else(|| io::Error::other(VersionMismatch::record_refusal(peer, peer_versions)))
 }
 
 impl Credentials {
@@ -131,10 +190,13 @@ impl Credentials {
         address: &str,
     ) -> io::Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
         let (mut reader, mut writer) = tokio::io::split(self.connect(address).await?);
-        send_preface(&mut writer).await?;
+        let own_versions = get_offered_versions();
+        send_preface(&mut writer, own_versions).await?;
         let peer = address.to_owned();
         let reply = async move {
-            receive_preface(&mut reader, &peer).await.map(|_| ReaderStream::new(reader))
+            receive_preface(&mut reader, own_versions, &peer)
+                .await
+                .map(|_| ReaderStream::new(reader))
         };
         Ok(tokio::io::join(StreamReader::new(Box::pin(reply.try_flatten_stream())), writer))
     }

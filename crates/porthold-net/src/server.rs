@@ -1,7 +1,7 @@
 //! The server side of the connections between nodes.
 
 use std::io;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{Stream, StreamExt};
@@ -192,9 +192,10 @@ impl Transport {
         permit: ConnectionPermit,
     ) -> io::Result<(PeerStream, TrafficClass)> {
         let stream = self.credentials().accept(TcpStream::from_std(socket)?, &permit).await?;
-        let mut stream = PeerStream::new(stream, self.isolation, Some(permit.into()));
+        let permit = Arc::new(permit);
+        let mut stream = PeerStream::new(stream, self.isolation, Some(permit.clone()));
         let peer = stream.describe_client();
-        negotiate_version(&mut stream, &peer).await?;
+        permit.record_versions(&peer, negotiate_version(&mut stream, &peer).await?);
         let first_byte = stream.read_u8().await?;
         if first_byte == TrafficClass::Urgent as u8 {
             return Ok((stream, TrafficClass::Urgent));

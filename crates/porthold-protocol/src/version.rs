@@ -1,15 +1,45 @@
 //! The versions that a build supports, and the preface in which a connection's ends exchange them.
+//!
+//! A release speaks its predecessor's newest version too, and uses its own only once the operator has
+//! finalized the upgrade. `docs/architecture.md` has the rules for a change of a message or a file.
 
 use std::fmt;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use porthold_core::FileFormat;
 use serde::{Deserialize, Serialize};
 
 /// The versions of the protocols between nodes, embedded computes and commands that this build speaks.
-/// Raise it with each incompatible change to a message. Versions 1 and 2 had no preface.
+/// Raise `max` with the first change of a message or a file format after a release, and `min` to the last
+/// release's `max`. Versions 1 and 2 had no preface.
 pub const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 7, max: 7 };
 /// The versions of stored files that this build reads.
 pub const FILE_VERSIONS: VersionRange = VersionRange { min: 1, max: FileFormat::NEWEST_VERSION };
+
+static CLUSTER_VERSION: AtomicU32 = AtomicU32::new(PROTOCOL_VERSIONS.min);
+
+/// Returns the newest version that every node is known to speak. A node writes no file or log record of a later one.
+pub fn get_cluster_version() -> u32 {
+    CLUSTER_VERSION.load(Ordering::Acquire)
+}
+
+/// Raises this process's cluster version. Only a node does, once that is durable.
+///
+/// # Panics
+///
+/// If this build does not speak `version`.
+pub fn raise_cluster_version(version: u32) {
+    assert!(
+        version <= PROTOCOL_VERSIONS.max,
+        "cluster_version={version} exceeds {PROTOCOL_VERSIONS}"
+    );
+    CLUSTER_VERSION.fetch_max(version, Ordering::Release);
+}
+
+/// Returns the versions that this process offers on a new connection.
+pub fn get_offered_versions() -> VersionRange {
+    VersionRange { min: get_cluster_version(), ..PROTOCOL_VERSIONS }
+}
 
 /// The first bytes of a preface. Neither HTTP, TLS nor an earlier version starts with 0xff.
 pub const PREFACE_MAGIC: [u8; 4] = *b"\xffPHD";
@@ -27,9 +57,9 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    /// Returns the newest version that is in both ranges.
+    /// Returns the oldest version that is in both ranges, so that only a finalized node raises a connection's.
     pub fn find_common_version(self, other: Self) -> Option<u32> {
-        Some(self.max.min(other.max)).filter(|&version| version >= self.min.max(other.min))
+        Some(self.min.max(other.min)).filter(|&version| version <= self.max.min(other.max))
     }
 
     /// Returns the preface that offers these versions.
@@ -59,6 +89,8 @@ pub struct BuildVersions {
     pub protocol_versions: VersionRange,
     /// Its [`FILE_VERSIONS`].
     pub file_versions: VersionRange,
+    /// The process's [cluster version](get_cluster_version).
+    pub cluster_version: u32,
 }
 
 impl BuildVersions {
@@ -68,6 +100,7 @@ impl BuildVersions {
             version: env!("CARGO_PKG_VERSION").into(),
             protocol_versions: PROTOCOL_VERSIONS,
             file_versions: FILE_VERSIONS,
+            cluster_version: get_cluster_version(),
         }
     }
 }
@@ -77,11 +110,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn both_ends_choose_the_newest_common_version() {
+    fn both_ends_choose_the_oldest_common_version() {
         let ranges = || (1..5).flat_map(|min| (1..5).map(move |max| VersionRange { min, max }));
         for (own, peer) in ranges().flat_map(|own| ranges().map(move |peer| (own, peer))) {
             let expected =
-                (own.min..=own.max).rfind(|version| (peer.min..=peer.max).contains(version));
+                (own.min..=own.max).find(|version| (peer.min..=peer.max).contains(version));
             let received = VersionRange::decode_preface(peer.encode_preface()).unwrap();
             assert_eq!(own.find_common_version(received), expected, "{own} and {peer}");
         }

@@ -21,7 +21,8 @@ use crate::commands::{
 use crate::process::run_async;
 
 static VERSION_TEXT: LazyLock<String> = LazyLock::new(|| {
-    let BuildVersions { version, protocol_versions, file_versions } = BuildVersions::get_current();
+    let BuildVersions { version, protocol_versions, file_versions, .. } =
+        BuildVersions::get_current();
     format!("{version}\nprotocol versions {protocol_versions}\nfile versions {file_versions}")
 });
 
@@ -35,7 +36,7 @@ enum Command {
     Down(Directory),
     /// Show the state of every node
     Status(status::StatusArguments),
-    /// Watch hit ratios, fetches, lag, waits and refusals
+    /// Watch latencies, hit ratios and lag, and the causes of slowness
     Top(top::TopArguments),
     /// Show how a compute would serve one read: its LSN, bound and source, and why it would wait
     Explain(explain::ExplainArguments),
@@ -51,6 +52,14 @@ enum Command {
     /// Let a restarted log serve although every copy of a shard is down. If its disks are old,
     /// acknowledged commits are lost
     SkipPageNodes(Target),
+    /// End a rolling upgrade: use this release's messages and file formats. No node can be rolled back afterwards
+    Finalize {
+        #[command(flatten)]
+        target: Target,
+        /// Cut off the programs of an earlier release that are still connected
+        #[arg(long)]
+        force: bool,
+    },
     /// Run a scenario, check every answer and report
     Bench(porthold_harness::BenchArguments),
     /// Add a replica to a running local cluster
@@ -106,6 +115,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => run_async(status::run_status(arguments)),
         Command::Fault(arguments) => run_async(fault::run_fault(arguments)),
         Command::Promote { target, node } => run_async(manage::run_promote(target, node)),
+        Command::Finalize { target, force } => run_async(manage::run_finalize(target, force)),
         Command::SkipPageNodes(target) => run_async(manage::run_skip_page_nodes(target)),
         Command::AddReplica { directory, candidate } => {
             run_async(manage::run_add_replica(directory, candidate))

@@ -93,6 +93,9 @@ async fn admit_reader(
     compute: &Compute,
 ) -> Result<()> {
     let position = request.parse_position()?;
+    if let Some(versions) = request.get_versions() {
+        permit.record_versions("an attached process", versions);
+    }
     if request.get_purpose() == Purpose::WriteLock && access != Access::ReadWrite {
         return Err(Error::Unauthorized("the write lock requires the read-write token".into()));
     }

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use porthold_core::metrics::Registry;
+use porthold_protocol::version::VersionRange;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
+
+use crate::negotiation::OutdatedConnection;
 
 /// A full port evicts no younger connection, so a burst of real clients does not evict itself.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
@@ -257,7 +260,12 @@ impl ConnectionTable {
         state.accepted_total += 1;
         let tick_count = state.tick_count;
         state.add_pending(&status, Some(tick_count));
-        ConnectionPermit { table: self.clone(), id: state.accepted_total, status }
+        ConnectionPermit {
+            table: self.clone(),
+            id: state.accepted_total,
+            status,
+            outdated: OnceLock::new(),
+        }
     }
 }
 
@@ -267,9 +275,17 @@ pub struct ConnectionPermit {
     table: ConnectionTable,
     id: u64,
     status: Arc<Status>,
+    outdated: OnceLock<OutdatedConnection>,
 }
 
 impl ConnectionPermit {
+    /// Counts the connection as outdated while it is open, if the `versions` of `peer` are those of an earlier release.
+    pub fn record_versions(&self, peer: &str, versions: VersionRange) {
+        if let Some(connection) = OutdatedConnection::detect(peer, versions) {
+            let _ = self.outdated.set(connection);
+        }
+    }
+
     /// Returns the connection's number on its port, from 1.
     pub fn get_id(&self) -> u64 {
         self.id

@@ -22,7 +22,7 @@ use ring::hmac;
 use ring::rand::SystemRandom;
 
 use crate::resp::parse_error;
-use crate::version::{PROTOCOL_VERSIONS, Preface, VersionRange};
+use crate::version::{Preface, VersionRange, get_offered_versions};
 
 /// The size of an encoded [`Challenge`].
 pub const CHALLENGE_BYTES: usize = size_of::<Preface>() + NONCE_BYTES + 16 + 8;
@@ -136,6 +136,11 @@ impl AttachRequest {
         Ok(LogPosition { epoch_id, lsn: Lsn(input.get_u64_le()) })
     }
 
+    /// Returns the protocol versions that the reader offers.
+    pub fn get_versions(&self) -> Option<VersionRange> {
+        decode_versions(&self.0)
+    }
+
     /// Returns what the reader wants the socket for.
     pub fn get_purpose(&self) -> Purpose {
         let is_write_lock = self.0[REQUEST_BODY_BYTES - 1] == Purpose::WriteLock as u8;
@@ -245,19 +250,25 @@ fn create_key(token: &str) -> hmac::Key {
 /// Appends the preface and a nonce. The nonce comes from the kernel, so forked processes differ.
 fn put_prefix(output: &mut &mut [u8]) {
     let nonce = ring::rand::generate::<[u8; NONCE_BYTES]>(&SystemRandom::new());
-    output.put_slice(PROTOCOL_VERSIONS.encode_preface().as_flattened());
+    output.put_slice(get_offered_versions().encode_preface().as_flattened());
     output.put_slice(&nonce.expect("the operating system has random bytes").expose());
+}
+
+fn decode_versions(message: &[u8]) -> Option<VersionRange> {
+    VersionRange::decode_preface(
+        *message.as_chunks().0.first_chunk().expect("a message starts with a preface"),
+    )
 }
 
 /// Checks the preface of `message`, and returns what follows the nonce.
 fn split_prefix(message: &[u8]) -> Result<&[u8]> {
-    let preface = *message.as_chunks().0.first_chunk().expect("a message starts with a preface");
-    let Some(versions) = VersionRange::decode_preface(preface) else {
+    let own_versions = get_offered_versions();
+    let Some(versions) = decode_versions(message) else {
         return Err(Error::Invalid("the peer did not send an attach handshake".into()));
     };
-    if versions.find_common_version(PROTOCOL_VERSIONS).is_none() {
+    if versions.find_common_version(own_versions).is_none() {
         return Err(Error::Invalid(format!(
-            "the peer has protocol_versions={versions}, and this build has {PROTOCOL_VERSIONS}"
+            "the peer has protocol_versions={versions}, and this build has {own_versions}"
         )));
     }
     Ok(&message[size_of::<Preface>() + NONCE_BYTES..])

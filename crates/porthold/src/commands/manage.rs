@@ -21,6 +21,12 @@ pub async fn run_promote(target: Target, name: String) -> Result<()> {
     Ok(())
 }
 
+pub async fn run_finalize(target: Target, is_forced: bool) -> Result<()> {
+    let version = target.open_cluster()?.finalize_upgrade(is_forced).await?;
+    print_line(format_args!("Every node uses protocol version {version}"));
+    Ok(())
+}
+
 pub async fn run_skip_page_nodes(target: Target) -> Result<()> {
     target.open_cluster()?.skip_page_nodes().await?;
     print_line(format_args!("The running log nodes no longer wait for a copy of every shard"));

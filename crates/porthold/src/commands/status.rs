@@ -29,6 +29,12 @@ pub async fn run_status(arguments: StatusArguments) -> Result<()> {
             .iter()
             .flat_map(|report| report.error.iter().chain(&report.warning))
             .for_each(|error| eprintln!("{error}"));
+        let mut builds = reports.iter().filter_map(|report| report.build.as_ref());
+        if builds.any(|build| build.cluster_version < build.protocol_versions.max) {
+            eprintln!(
+                "An upgrade is not finalized. Once every node has it, run `porthold finalize`."
+            );
+        }
     }
     Ok(())
 }

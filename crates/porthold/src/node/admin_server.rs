@@ -17,14 +17,14 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use porthold_client::admin::{NODE_HEADER, ProcessStatus, format_node_identity};
-use porthold_cluster::Error;
+use porthold_cluster::{Error, VersionRecord, wait_for_cluster_version};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::metrics::{Registry, Series};
 use porthold_net::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, HttpConnection, IsolationCause,
     Listener, PeerKind, PortFull, Transport, VersionMismatch,
 };
-use porthold_protocol::version::BuildVersions;
+use porthold_protocol::version::{BuildVersions, get_cluster_version};
 use porthold_protocol::{
     AdminCommand, ExplainRequest, HotListRequest, NodeState, NodeStatus, ReadExplanation,
 };
@@ -38,6 +38,7 @@ use super::metrics::collect_process_metrics;
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each HTTP connection carries one request, so this bounds a slow client.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
+const VERSION_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 type Refusal = (StatusCode, String);
 type Server = State<Arc<AdminServer>>;
@@ -60,6 +61,7 @@ pub struct AdminServer {
     role: Arc<dyn Node>,
     transport: Transport,
     connections: ConnectionTable,
+    version_record: Arc<VersionRecord>,
     allows_faults: bool,
     is_stopping: AtomicBool,
 }
@@ -71,6 +73,7 @@ impl AdminServer {
         node: &NodeConfig,
         role: Arc<dyn Node>,
         transport: Transport,
+        version_record: Arc<VersionRecord>,
         allows_faults: bool,
     ) -> Self {
         let identity = format_node_identity(cluster.get_identity(), &node.name);
@@ -84,6 +87,7 @@ impl AdminServer {
             identity,
             role,
             transport,
+            version_record,
             allows_faults,
             is_stopping: false.into(),
         }
@@ -105,6 +109,26 @@ impl AdminServer {
         self.is_stopping.store(true, Ordering::Relaxed);
     }
 
+    async fn raise_cluster_version(&self, version: u32) -> Result<(), Error> {
+        let record = self.version_record.clone();
+        porthold_net::run_blocking(move || Ok(record.raise_version(version))).await?
+    }
+
+    /// Finalizes this node once a log node is finalized.
+    pub async fn follow_cluster_version(self: Arc<Self>) {
+        loop {
+            let cluster = self.cluster.borrow().clone();
+            // The timeout lets it see addresses that have been reloaded.
+            let wait = wait_for_cluster_version(&cluster, self.transport.credentials());
+            if let Ok(version) = tokio::time::timeout(VERSION_RETRY_DELAY, wait).await
+                && let Err(error) = self.raise_cluster_version(version).await
+            {
+                tracing::error!(%error, "cannot record the cluster version");
+                tokio::time::sleep(VERSION_RETRY_DELAY).await;
+            }
+        }
+    }
+
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
         let router = Router::new()
             .route("/explain", post(explain_read))
@@ -112,6 +136,7 @@ impl AdminServer {
             .route("/command", post(execute_command))
             .route("/isolation", post(set_isolation))
             .route("/credentials", post(reload_credentials))
+            .route("/finalize", post(finalize_version))
             .route("/reload", post(reload_nodes))
             .route_layer(from_fn(require_version))
             .route("/status", get(get_status))
@@ -214,6 +239,11 @@ impl AdminServer {
             .with_label("node", &self.name)
             .with_label("role", node.role)
             .with_label("version", BuildVersions::get_current().version);
+        registry.add_gauge(
+            "cluster_version",
+            "The finalized protocol version.",
+            get_cluster_version(),
+        );
         registry.add_gauge(info, "The node's name, role and release.", true);
         registry.add_gauge(
             "lsn",
@@ -377,6 +407,15 @@ async fn reload_credentials(
     porthold_net::run_blocking(reload).await.map(Json).map_err(convert_error)
 }
 
+async fn finalize_version(
+    State(server): Server,
+    headers: HeaderMap,
+    Json(version): Json<u32>,
+) -> Result<Json<()>, Refusal> {
+    server.authorize(&headers, Access::ReadWrite)?;
+    server.raise_cluster_version(version).await.map(Json).map_err(convert_error)
+}
+
 async fn set_isolation(
     State(server): Server,
     headers: HeaderMap,
@@ -391,7 +430,7 @@ async fn set_isolation(
     Ok(Json(()))
 }
 
-fn convert_error(error: porthold_core::Error) -> Refusal {
+fn convert_error(error: impl Into<Error>) -> Refusal {
     match error.into() {
         Error::Invalid(text) => (StatusCode::BAD_REQUEST, text),
         Error::Unavailable(text) => (StatusCode::SERVICE_UNAVAILABLE, text),

@@ -134,6 +134,7 @@ async fn serve_node(
     };
     file_usage::start_file_usage_sampler(context.data_directory.clone())?;
     worker_delay::start_worker_probes(transport.workers());
+    let version_record = directory.get_version_record();
     let rebuild_marker = directory.find_rebuild_marker();
     // The role's threads may write until the process exits, so only the exit releases the lock.
     std::mem::forget(directory);
@@ -158,8 +159,10 @@ async fn serve_node(
         &node,
         role.clone(),
         transport.clone(),
+        version_record,
         arguments.allow_faults,
     ));
+    tokio::spawn(server.clone().follow_cluster_version());
     tokio::spawn(server.clone().serve(admin_listener));
     loop {
         tokio::select! {

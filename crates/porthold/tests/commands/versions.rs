@@ -56,6 +56,7 @@ fn shows_the_protocol_and_file_versions() {
     for node in workspace.list_nodes("") {
         assert_eq!(node["version"], version);
         assert_eq!(node["protocol_versions"], json!({"min": 7, "max": 7}));
+        assert_eq!(node["cluster_version"], 7);
         assert_eq!(node["file_versions"], json!({"min": 1, "max": 6}));
     }
     let table = Vec::from_iter(workspace.run("status").split_whitespace()).join(" ");
