@@ -40,6 +40,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [prewarm](design/prewarm.md): A cold cache loads a list of page numbers through the ordinary miss path.
 - [cold-start-memory](design/cold-start-memory.md): Where a cold start's time goes, and when memory is committed.
 - [metrics-cost](design/metrics-cost.md): What metrics cost a hit.
+- [observability](design/observability.md): One metrics registry, latency histograms, and naming the cause of slowness.
 
 ## Commits and computes
 
@@ -83,6 +84,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [read-transport](design/read-transport.md): Page and log reads use plain frames instead of gRPC.
 - [page-fetch-path](design/page-fetch-path.md): The path of a fetch from a compute to a page node.
 - [version-negotiation](design/version-negotiation.md): Both ends exchange protocol versions after TLS.
+- [rolling-upgrades](design/rolling-upgrades.md): The cluster version, and why a connection takes the oldest common one.
 - [security-defaults](design/security-defaults.md): Defaults of authentication, TLS and fault injection.
 - [credential-rotation](design/credential-rotation.md): Replacing tokens and certificates without a restart.
 - [tls-handshakes](design/tls-handshakes.md): Limits on TLS handshakes, and peers that have gone.

@@ -55,7 +55,13 @@ class Deployment:
         )
         self.run_command(self.old_binary, "credentials")
 
-    def run_command(self, binary: Path, arguments: str, refusal: str | None = None, cluster_file: str = "cluster.toml") -> str:
+    def run_command(
+        self,
+        binary: Path,
+        arguments: str,
+        refusal: str | None = None,
+        cluster_file: str = "cluster.toml",
+    ) -> str:
         """Runs a command that must succeed, or fail with the text `refusal`."""
         result = subprocess.run(
             [binary, *arguments.split(), "--cluster", cluster_file],
@@ -72,7 +78,9 @@ class Deployment:
         text = self.run_command(self.new_binary, "status --json", cluster_file=cluster_file)
         return list(json.loads(text)["nodes"])
 
-    def start_node(self, binary: Path, name: str, *options: str, cluster_file: str = "cluster.toml") -> None:
+    def start_node(
+        self, binary: Path, name: str, *options: str, cluster_file: str = "cluster.toml"
+    ) -> None:
         with open(self.directory / f"{name}.log", "ab") as log:
             command = [str(binary), "node", "--cluster", cluster_file, name, "--allow-faults"]
             self.processes[name] = subprocess.Popen(
