@@ -199,6 +199,21 @@ fn other_databases_keep_no_data_of_a_lost_commit() {
 }
 
 #[test]
+fn script_that_only_reads_the_database_copies_no_lost_commit() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    let connection = scenario.primary.connect();
+    connection.execute_batch("CREATE TEMP TABLE copies (balance)").unwrap();
+    let grant_count = count_lock_grants(&scenario.primary);
+    let sql = format!("SELECT porthold_execute('INSERT INTO copies {SELECT_BALANCE}')");
+    let call = thread::spawn(move || (connection.execute_batch(&sql), connection));
+    wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
+    let _successor = scenario.lose_commit();
+    let (result, connection) = call.join().unwrap();
+    assert_contains(result.unwrap_err(), "did not become durable");
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM copies"), 0);
+}
+
+#[test]
 fn schema_of_a_lost_commit_is_never_loaded() {
     let mut scenario = Scenario::hold_commit("CREATE TABLE lost (x)");
     let connection = scenario.primary.connect();
