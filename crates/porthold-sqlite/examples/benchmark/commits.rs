@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use hdrhistogram::Histogram;
 use porthold_cluster::FaultAction;
+use porthold_sqlite::WriterQueue;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rusqlite::Connection;
@@ -20,12 +21,16 @@ enum Variant {
     Cached,
     /// The same, through `porthold_execute`.
     Execute,
+    /// The same, through a `WriterQueue` in each process.
+    Queue,
     /// Like `cached`, with a `SELECT` of the payer's balance in each transaction.
     Select,
     /// Like `cached`, through a replica's node.
     Replica,
     /// Like `cached`, starting from an empty cache.
     Cold,
+    /// Like `execute`, starting from an empty cache.
+    ColdExecute,
     /// Like `cached`, on a local file.
     Local,
     /// Like `select`, on a local file.
@@ -111,7 +116,7 @@ fn time_variant(
     let (name, account_count) = (variant.get_name(), arguments.accounts.to_string());
     let worker_arguments = ["commit-worker", &location, &name, &account_count];
     let mut workers = ProcessGroup::spawn(&worker_arguments, arguments.processes)?;
-    if variant == Variant::Cold {
+    if matches!(variant, Variant::Cold | Variant::ColdExecute) {
         cluster.apply_fault(FaultAction::WipeCache, "primary", None)?;
     }
 
@@ -136,6 +141,10 @@ fn time_variant(
 pub fn run_commit_worker(arguments: &WorkerArguments) -> Result<()> {
     let connection = open_connection(&arguments.location)?;
     query_value::<i64>(&connection, "SELECT count(*) FROM sqlite_schema")?;
+    let queue = match arguments.variant {
+        Variant::Queue => Some(WriterQueue::start(open_connection(&arguments.location)?)?),
+        _ => None,
+    };
     let accounts = Accounts::new(arguments.account_count);
     let mut random = SmallRng::from_os_rng();
     serve_requests(|request| {
@@ -143,7 +152,12 @@ pub fn run_commit_worker(arguments: &WorkerArguments) -> Result<()> {
         let mut reply = Vec::new();
         while Instant::now() < deadline {
             let (payment, started_at) = (accounts.draw_payment(&mut random), Instant::now());
-            commit_payment(&connection, payment, arguments.variant)?;
+            match &queue {
+                Some(queue) => {
+                    queue.execute_blocking(move |queued| payment.execute_statements(queued))?;
+                }
+                None => commit_payment(&connection, payment, arguments.variant)?,
+            }
             reply.extend([payment.id, started_at.elapsed().as_micros() as i64]);
         }
         Ok(reply)
@@ -151,7 +165,7 @@ pub fn run_commit_worker(arguments: &WorkerArguments) -> Result<()> {
 }
 
 fn commit_payment(connection: &Connection, payment: Payment, variant: Variant) -> Result<()> {
-    if variant == Variant::Execute {
+    if matches!(variant, Variant::Execute | Variant::ColdExecute) {
         return Ok(payment.execute_script(connection)?);
     }
     connection.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;

@@ -80,18 +80,23 @@ def run_python(script, *arguments, **options):
     )
 
 
-def create_cluster_file(directory, host):
-    run_porthold("init", "--hosts", host, "--secure", "--replicas", "0", "--no-primary", cwd=directory)
+def create_cluster_file(directory, host, has_primary=False):
+    options = [] if has_primary else ["--no-primary"]
+    run_porthold("init", "--hosts", host, "--secure", "--replicas", "0", *options, cwd=directory)
     run_porthold("credentials", cwd=directory)
 
 
 class SecureCluster:
     """Log and page nodes that require tokens and TLS, in a temporary directory."""
 
+    def __init__(self, has_primary=False):
+        self.has_primary = has_primary
+
     def __enter__(self):
         self.directory, self.processes = Path(tempfile.mkdtemp()), []
         # A random loopback address keeps the default ports free.
-        create_cluster_file(self.directory, f"127.{random.randint(1, 254)}.{random.randint(0, 255)}.1")
+        host = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}.1"
+        create_cluster_file(self.directory, host, self.has_primary)
         self.nodes = tomllib.loads((self.directory / "cluster.toml").read_text())["node"]
         self.uri = f"file:bank?vfs=porthold&address={self.nodes[0]['admin_address']}"
         self.start_nodes("--create")

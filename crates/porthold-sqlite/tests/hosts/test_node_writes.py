@@ -4,6 +4,7 @@ import contextlib
 import multiprocessing
 import os
 import random
+import shutil
 import signal
 import sqlite3
 import tempfile
@@ -168,3 +169,24 @@ class NodeWriteTest(unittest.TestCase):
                 self.assertEqual(query_value(connection, "SELECT avg(length(padding)) FROM accounts"), expected_length)
             connection.executescript("VACUUM; UPDATE accounts SET padding = randomblob(500); VACUUM")
             self.assertEqual(query_value(self.connect("replica-0"), "PRAGMA integrity_check"), "ok")
+
+
+class TokenTest(unittest.TestCase):
+    def test_only_the_read_write_token_can_write(self):
+        cluster = self.enterContext(fixture.SecureCluster(has_primary=True))
+        reader_directory = cluster.directory / "reader"
+        reader_directory.mkdir()
+        shutil.copy(cluster.directory / "cluster.toml", reader_directory)
+        cluster.copy_credentials("ca.crt", "read-only.token").rename(reader_directory / "credentials")
+
+        def connect(directory):
+            uri = f"file:bank?vfs=porthold&cluster={directory}/cluster.toml&node=primary&role=primary"
+            return self.enterContext(contextlib.closing(connect_database(f"{uri}&timeout_ms=120000")))
+
+        connect(cluster.directory).executescript(SCHEMA)
+        reader = connect(reader_directory)
+        for sql in ["DELETE FROM accounts", "SELECT porthold_execute('DELETE FROM accounts')"]:
+            with self.assertRaises(sqlite3.OperationalError) as context:
+                reader.execute(sql)
+            self.assertEqual(context.exception.sqlite_errorname, "SQLITE_READONLY")
+        self.assertEqual(query_value(reader, "SELECT count(*) FROM accounts"), ACCOUNT_COUNT)
