@@ -107,6 +107,11 @@ impl<'a> Session<'a> {
         self.view.lsn
     }
 
+    /// Returns the number of changed blocks that are not submitted yet.
+    pub fn count_pending_blocks(&self) -> usize {
+        self.list_own_layers().map(|layer| layer.blocks.len()).sum()
+    }
+
     pub fn get_file_size(&self) -> u64 {
         self.list_own_layers().next().map_or(self.view.file_size, |layer| layer.file_size)
     }

@@ -1,7 +1,7 @@
 //! One SQLite file on one compute: the state that all its connections share.
 
 use std::pin::pin;
-use std::sync::OnceLock;
+use std::sync::{OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,6 +12,7 @@ use crate::attached::AttachedNode;
 use crate::database::run_outside_runtime;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::ForkGuard;
+use crate::ffi::SharedQueue;
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, Superblock, decode_superblock, matches_name};
 use crate::lease::Lease;
 use crate::reader::StoreReader;
@@ -33,6 +34,8 @@ pub(crate) struct Store {
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
     pub lease: Lease,
+    /// The queue of `porthold_execute`. Held while one is started.
+    pub script_queue: Mutex<Weak<SharedQueue>>,
 }
 
 /// Where the cache is.
@@ -70,6 +73,7 @@ impl Store {
             snapshot_holder: SnapshotHolder::default(),
             primary_count: Mutex::new(0),
             lease: Lease::new(),
+            script_queue: Mutex::default(),
         })
     }
 

@@ -1,6 +1,6 @@
-"""A porthold_execute script that calls an application function ignores an interrupt while it waits for the write lock.
+"""A porthold_execute script with a commit of its own ignores an interrupt while it waits for the write lock.
 
---control: the script calls a built-in function.
+--control: the script shares a commit.
 """
 
 import sqlite3
@@ -16,6 +16,7 @@ def main():
         holder.execute("CREATE TABLE ledger (amount)")
         caller.create_function("compute_fee", 1, lambda amount: amount // 100)
         script = f"INSERT INTO ledger VALUES ({'abs' if IS_CONTROL else 'compute_fee'}(500))"
+        print(caller.execute("SELECT porthold_explain(?)", [script]).fetchall())
         holder.execute("BEGIN IMMEDIATE")
         interrupted_at = time.monotonic() + 0.5
         threading.Timer(0.5, caller.interrupt).start()

@@ -1,6 +1,7 @@
 """A queued script skips its caller's hooks, and misses a collation that is close to NOCASE.
 
---control: the script has a savepoint.
+The library reads both from the host's SQLite, which is not the one that the Rust tests link.
+--control: the script has a savepoint, and so a commit of its own.
 """
 
 import _sqlite3
@@ -34,6 +35,8 @@ def main():
         connection = connect_database(nodes.file)
         connection.execute("CREATE TABLE users AS SELECT 'Müller' AS name, 0 AS count")
         script = "UPDATE users SET count = count + 1 WHERE name = 'mueller' COLLATE NOCASE"
+        plan = connection.execute("SELECT porthold_explain(?)", [script]).fetchall()
+        assert plan == [("group commit",)], plan
         connection.create_collation("NOCASE", compare_names)
         connection.execute("SELECT porthold_execute(?)", [PREFIX + script]).fetchall()
         (update_count,) = connection.execute("SELECT count FROM users").fetchone()

@@ -78,12 +78,15 @@ declare_api! {
     58 free / sqlite3_free (*mut c_void);
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
     64 interrupt / sqlite3_interrupt (*mut sqlite3);
+    65 last_insert_rowid / sqlite3_last_insert_rowid (*mut sqlite3) -> i64;
     68 malloc / sqlite3_malloc (c_int) -> *mut c_void;
     77 reset / sqlite3_reset (*mut sqlite3_stmt) -> c_int;
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);
     83 result_int64 / sqlite3_result_int64 (*mut sqlite3_context, i64);
     85 result_text / sqlite3_result_text (*mut sqlite3_context, *const c_char, c_int, isize);
+    90 rollback_hook / sqlite3_rollback_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     94 step / sqlite3_step (*mut sqlite3_stmt) -> c_int;
+    100 update_hook / sqlite3_update_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     103 value_bytes / sqlite3_value_bytes (*mut sqlite3_value) -> c_int;
     105 value_double / sqlite3_value_double (*mut sqlite3_value) -> f64;
     107 value_int64 / sqlite3_value_int64 (*mut sqlite3_value) -> i64;
@@ -91,6 +94,8 @@ declare_api! {
     109 value_text / sqlite3_value_text (*mut sqlite3_value) -> *const c_char;
     116 prepare_v2 / sqlite3_prepare_v2
         (*mut sqlite3, *const c_char, c_int, *mut *mut sqlite3_stmt, *mut *const c_char) -> c_int;
+    126 create_collation_v2 / sqlite3_create_collation_v2
+        (*mut sqlite3, *const c_char, c_int, *mut c_void, *const c_void, *const c_void) -> c_int;
     127 file_control / sqlite3_file_control
         (*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int;
     135 open_v2 / sqlite3_open_v2 (*const c_char, *mut *mut sqlite3, c_int, *const c_char) -> c_int;
@@ -111,9 +116,11 @@ declare_api! {
         SqlFunction, *const c_void, *const c_void, *const c_void
     ) -> c_int;
     163 db_config / sqlite3_db_config (*mut sqlite3, c_int, ...) -> c_int;
+    164 db_mutex / sqlite3_db_mutex (*mut sqlite3) -> *mut c_void;
     166 extended_errcode / sqlite3_extended_errcode (*mut sqlite3) -> c_int;
     167 log / sqlite3_log (c_int, *const c_char, ...);
     170 stmt_status / sqlite3_stmt_status (*mut sqlite3_stmt, c_int, c_int) -> c_int;
+    175 wal_hook / sqlite3_wal_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     180 db_filename / sqlite3_db_filename (*mut sqlite3, *const c_char) -> *const c_char;
     182 db_release_memory / sqlite3_db_release_memory (*mut sqlite3) -> c_int;
     183 errstr / sqlite3_errstr (c_int) -> *const c_char;
@@ -122,8 +129,11 @@ declare_api! {
     189 uri_parameter / sqlite3_uri_parameter (*const c_char, *const c_char) -> *const c_char;
     192 auto_extension / sqlite3_auto_extension (EntryPoint) -> c_int;
     198 msize / sqlite3_msize (*mut c_void) -> u64;
+    204 value_dup / sqlite3_value_dup (*const sqlite3_value) -> *mut sqlite3_value;
+    205 value_free / sqlite3_value_free (*mut sqlite3_value);
     212 db_cacheflush / sqlite3_db_cacheflush (*mut sqlite3) -> c_int;
     215 expanded_sql / sqlite3_expanded_sql (*mut sqlite3_stmt) -> *mut c_char;
+    216 set_last_insert_rowid / sqlite3_set_last_insert_rowid (*mut sqlite3, i64);
     245 uri_key / sqlite3_uri_key (*const c_char, c_int) -> *const c_char;
     252 txn_state / sqlite3_txn_state (*mut sqlite3, *const c_char) -> c_int;
     264 db_name / sqlite3_db_name (*mut sqlite3, c_int) -> *const c_char;

@@ -95,6 +95,16 @@ impl RawConnection {
         unsafe { (get_api().limit)(self.0, category, value) }
     }
 
+    pub fn get_last_rowid(self) -> i64 {
+        // SAFETY: see `new`.
+        unsafe { (get_api().last_insert_rowid)(self.0) }
+    }
+
+    pub fn set_last_rowid(self, rowid: i64) {
+        // SAFETY: see `new`.
+        unsafe { (get_api().set_last_insert_rowid)(self.0, rowid) }
+    }
+
     /// Returns the prepared statements. None may be finalized meanwhile.
     pub fn list_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
         let api = get_api();
@@ -109,6 +119,11 @@ impl RawConnection {
     pub fn list_running_statements(self) -> impl Iterator<Item = *mut sqlite3_stmt> {
         // SAFETY: SQLite has just listed the statement.
         self.list_statements().filter(|&statement| unsafe { (get_api().stmt_busy)(statement) } != 0)
+    }
+
+    pub fn has_mutex(self) -> bool {
+        // SAFETY: see `new`.
+        unsafe { !(get_api().db_mutex)(self.0).is_null() }
     }
 
     /// Applies `new_value`, if there is one, and returns whether foreign keys are enforced.

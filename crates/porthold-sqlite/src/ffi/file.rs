@@ -330,7 +330,7 @@ unsafe fn handle_pragma(
                 *message = allocate_message(get_table(), &format_message(&error));
                 return report_error(&error, SQLITE_IOERR_READ);
             }
-            state.record_pragma(name);
+            state.record_pragma(name, value.is_some());
         }
         if let Some(reason) = value.and_then(|value| find_pragma_refusal(name, value)) {
             *message = allocate_message(get_table(), &format_message(reason));

@@ -21,7 +21,7 @@ use super::import::import_file;
 use super::open_file::OpenFile;
 use super::permissions::{check_file_permission, check_write_permission};
 use super::report::{add_vfs_reason, format_message, get_last_error, report_error};
-use super::script::execute_script;
+use super::script::{execute_script, explain_script};
 use super::trace::create_late_interrupt_error;
 use crate::error::{VfsError, VfsResult};
 use crate::export::export_file;
@@ -49,10 +49,11 @@ macro_rules! create_callback {
 }
 
 pub(super) fn register_functions(connection: RawConnection) -> c_int {
-    let functions: [(&CStr, &[c_int], SqlFunction); 6] = [
+    let functions: [(&CStr, &[c_int], SqlFunction); 7] = [
         (c"porthold_token", &[0], create_callback!(get_token)),
         (c"porthold_wait", &[1, 2], create_callback!(wait_for_token)),
         (c"porthold_execute", &[-1], create_callback!(execute_script)),
+        (c"porthold_explain", &[1], create_callback!(explain_script)),
         (c"porthold_import", &[1], create_callback!(import_database)),
         (c"porthold_export", &[1, 2], create_callback!(export_database)),
         (c"porthold_last_error", &[0], return_last_error),

@@ -39,3 +39,4 @@ pub use library::register_vfs;
 pub(crate) use library::{get_connection_options, get_database};
 pub(crate) use queue_connection::QueueConnection;
 pub use report::get_last_error;
+pub(crate) use script::SharedQueue;

@@ -24,6 +24,7 @@ use super::refusals::{
     UNOBSERVED_WRITE_REASON, is_exclusive_locking_compiled_in,
 };
 use super::savepoint_observer::add_savepoint_observer;
+use super::script::{SharedQueue, VerifiedScripts};
 use super::trace::{TraceRegistration, Tracer};
 use crate::Database;
 use crate::error::{VfsError, VfsResult};
@@ -44,6 +45,9 @@ const MAX_ALLOCATION_BYTES: u64 = i32::MAX as u64;
 pub(super) struct OpenFile {
     guards: Vec<PageGuard<'static>>,
     pub session: Session<'static>,
+    /// Present once the connection has called `porthold_execute`.
+    pub script_queue: Option<Arc<SharedQueue>>,
+    pub verified_scripts: VerifiedScripts,
     pub lock_wait: LockWait,
     pub dry_run_connection: Option<DryRunConnection>,
     pub database: Database,
@@ -120,6 +124,8 @@ impl OpenFile {
         Ok(Self {
             guards: Vec::new(),
             session,
+            script_queue: None,
+            verified_scripts: VerifiedScripts::default(),
             lock_wait: LockWait::default(),
             dry_run_connection: None,
             database,
@@ -260,7 +266,10 @@ impl OpenFile {
     }
 
     /// Records a pragma that SQLite is compiling for this file.
-    pub fn record_pragma(&mut self, name: &CStr) {
+    pub fn record_pragma(&mut self, name: &CStr, has_value: bool) {
+        if has_value {
+            self.verified_scripts.record_pragma(name);
+        }
         match &name.to_bytes().to_ascii_lowercase()[..] {
             b"page_count" => {
                 self.may_serialize = true;

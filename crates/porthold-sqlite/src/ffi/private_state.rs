@@ -32,6 +32,8 @@ const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 
 static LAYOUT: OnceLock<Option<TraceLayout>> = OnceLock::new();
 
+type HookSetter = unsafe extern "C" fn(*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
+
 /// The start of SQLite's `Module`.
 #[repr(C)]
 struct Module {
@@ -110,7 +112,7 @@ pub(super) struct TraceLayout {
     /// The number of running statements, and of blobs, that use a database or end a transaction.
     reader_count: usize,
     /// A pointer that is null unless a statement is being compiled.
-    parser: usize,
+    pub parser: usize,
     /// In a prepared statement.
     result_code: usize,
     /// In a prepared statement. Its run has an end event only if this is positive.
@@ -118,7 +120,7 @@ pub(super) struct TraceLayout {
     /// A [`VirtualTableState`].
     virtual_tables: usize,
     /// A [`BusyHandler`].
-    busy_handler: usize,
+    pub busy_handler: usize,
     /// An integer of milliseconds, which is 0 unless the busy handler is SQLite's own.
     busy_timeout: usize,
     /// Set by `sqlite3_interrupt`. SQLite clears it only when no statement is running.
@@ -171,7 +173,7 @@ impl Flag {
 }
 
 /// Only its address is used, and no connection calls it.
-extern "C" fn mark_field() {}
+pub(super) extern "C" fn mark_field() {}
 
 fn get_only_offset<T: Copy>(candidates: &[T]) -> Option<T> {
     <[_; 1]>::try_from(candidates).ok().map(|[offset]| offset)
@@ -198,7 +200,7 @@ impl TraceLayout {
     ) -> rusqlite::Result<Option<Self>> {
         let Some(setter) = get_trace_setter() else { return Ok(None) };
         // The parser's field follows the commit hook's, and those of the trace precede it.
-        let length = Self::locate_commit_hook(scratch).unwrap_or(0);
+        let length = scratch.locate_hook(get_api().commit_hook).unwrap_or(0);
         let list_offsets = |length, size| (0..length).step_by(size).collect::<Vec<usize>>();
         let [mut mask, mut callback, mut argument, mut running_count, mut reader_count] =
             [1, size_of::<usize>(), size_of::<usize>(), size_of::<c_int>(), size_of::<c_int>()]
@@ -278,17 +280,6 @@ impl TraceLayout {
             })
         };
         Ok(create_layout())
-    }
-
-    fn locate_commit_hook(scratch: RawConnection) -> Option<usize> {
-        let (set_hook, marker) = (get_api().commit_hook, mark_field as *const c_void);
-        // SAFETY: no statement runs while the hook is set.
-        unsafe {
-            set_hook(scratch.as_ptr(), marker, null_mut());
-            let offset = scratch.locate_value(marker.addr());
-            set_hook(scratch.as_ptr(), null(), null_mut());
-            offset
-        }
     }
 
     /// Returns the offsets of the busy handler and of the busy timeout.
@@ -639,6 +630,18 @@ impl ProbeTable {
 }
 
 impl RawConnection {
+    /// Returns the offset of the callback that `set_hook` sets, and leaves it unset.
+    pub fn locate_hook(self, set_hook: HookSetter) -> Option<usize> {
+        let marker = mark_field as *const c_void;
+        // SAFETY: no statement runs while the hook is set, and the offset is that of a pointer.
+        unsafe {
+            set_hook(self.as_ptr(), marker, null_mut());
+            let offset = self.locate_value(marker.addr());
+            set_hook(self.as_ptr(), null(), null_mut());
+            offset.filter(|&offset| self.read_field::<usize>(offset) == 0)
+        }
+    }
+
     /// Returns the first aligned offset at which the connection's structure has `value`.
     ///
     /// # Safety
@@ -656,7 +659,7 @@ impl RawConnection {
     /// # Safety
     ///
     /// The connection's structure has an aligned `T` at `offset`.
-    unsafe fn read_field<T>(self, offset: usize) -> T {
+    pub unsafe fn read_field<T>(self, offset: usize) -> T {
         // SAFETY: guaranteed by the caller.
         unsafe { self.as_ptr().byte_add(offset).cast::<T>().read_volatile() }
     }

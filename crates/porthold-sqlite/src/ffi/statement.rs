@@ -2,14 +2,44 @@
 
 use std::borrow::Cow;
 use std::ffi::{CStr, CString, c_int};
-use std::ptr::{null, null_mut};
+use std::ptr::{NonNull, null, null_mut};
 
 use rusqlite::ffi::{
-    SQLITE_DONE, SQLITE_NOMEM, SQLITE_OK, SQLITE_ROW, sqlite3_stmt, sqlite3_value,
+    SQLITE_DONE, SQLITE_NOMEM, SQLITE_OK, SQLITE_RANGE, SQLITE_ROW, sqlite3_stmt, sqlite3_value,
 };
 
 use super::api::{borrow_text, get_api};
 use super::connection::{RawConnection, create_sql_error};
+
+/// A copy of an SQL value.
+#[repr(transparent)]
+pub(crate) struct OwnedValue(NonNull<sqlite3_value>);
+
+// SAFETY: a copy refers to no connection.
+unsafe impl Send for OwnedValue {}
+
+impl OwnedValue {
+    /// # Safety
+    ///
+    /// `value` is an argument of a running SQL function.
+    pub(super) unsafe fn new(value: *mut sqlite3_value) -> rusqlite::Result<Self> {
+        // SAFETY: guaranteed by the caller.
+        let copy = NonNull::new(unsafe { (get_api().value_dup)(value) });
+        copy.map(Self).ok_or_else(|| create_sql_error(SQLITE_NOMEM, "cannot copy an argument"))
+    }
+
+    pub(super) fn as_pointers(values: &[Self]) -> &[*mut sqlite3_value] {
+        // SAFETY: the type is a transparent pointer.
+        unsafe { std::slice::from_raw_parts(values.as_ptr().cast(), values.len()) }
+    }
+}
+
+impl Drop for OwnedValue {
+    fn drop(&mut self) {
+        // SAFETY: `sqlite3_value_dup` returned the value.
+        unsafe { (get_api().value_free)(self.0.as_ptr()) };
+    }
+}
 
 /// The first statement of a script. It is reset whenever it is not running.
 pub(super) struct Statement {
@@ -50,7 +80,7 @@ impl Statement {
     ///
     /// # Safety
     ///
-    /// `arguments` are those of a running SQL function.
+    /// `arguments` are those of a running SQL function, or copies of them.
     pub unsafe fn bind_arguments(&self, arguments: &[*mut sqlite3_value]) -> rusqlite::Result<()> {
         for (index, &argument) in (1 as c_int..).zip(arguments) {
             // SAFETY: a statement with parameters is prepared and reset, and SQLite copies the value.
@@ -109,10 +139,12 @@ impl Row {
 }
 
 /// One row of `EXPLAIN`.
+#[derive(PartialEq, Eq, Hash)]
 pub(super) struct Instruction {
     pub opcode: String,
     /// P1, P2, P3 and P5.
     pub operands: [i64; 4],
+    pub p4: String,
 }
 
 impl RawConnection {
@@ -170,8 +202,26 @@ impl RawConnection {
             instructions.push(Instruction {
                 opcode: row.get_text(1).into(),
                 operands: [2, 3, 4, 6].map(|column| row.get_integer(column)),
+                p4: row.get_text(5).into(),
             });
         })?;
         Ok((instructions, statement.text_length - PREFIX.len()))
     }
+}
+
+/// Fails unless a script can use exactly `argument_count` arguments, if its statements before `rest`
+/// have `parameter_count` parameters.
+pub(super) fn check_parameter_count(
+    parameter_count: usize,
+    rest: &CStr,
+    argument_count: usize,
+) -> rusqlite::Result<()> {
+    if parameter_count == argument_count || parameter_count < argument_count && !rest.is_empty() {
+        return Ok(());
+    }
+    let bound = if rest.is_empty() { "" } else { "at least " };
+    let text = format!(
+        "the script has {bound}{parameter_count} parameters, but {argument_count} arguments were given"
+    );
+    Err(create_sql_error(SQLITE_RANGE, text))
 }

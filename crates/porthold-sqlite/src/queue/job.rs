@@ -1,6 +1,7 @@
 //! A queued transaction and its reply.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
 
 use porthold_core::{Deadline, Lsn};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -16,13 +17,20 @@ pub(super) struct Job {
     pub work: Box<dyn Work>,
     /// After it, the transaction is not run again.
     pub deadline: Deadline,
+    /// The caller's bound on each wait for the cluster.
+    pub timeout: Duration,
     pub restart_count: u32,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Job {
-    pub fn new(work: Box<dyn Work>, deadline: Deadline, permit: OwnedSemaphorePermit) -> Self {
-        Self { work, deadline, restart_count: 0, _permit: permit }
+    pub fn new(
+        work: Box<dyn Work>,
+        deadline: Deadline,
+        timeout: Duration,
+        permit: OwnedSemaphorePermit,
+    ) -> Self {
+        Self { work, deadline, timeout, restart_count: 0, _permit: permit }
     }
 
     /// Replies with the kept result if its group is durable, and otherwise with the group's error.

@@ -9,6 +9,7 @@ mod job;
 mod writer;
 
 use std::cell::Cell;
+use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -28,7 +29,7 @@ use crate::{Database, Result};
 const MAX_JOB_COUNT: usize = 16_384;
 /// SQLite's own cache only repeats the shared one, and is faster if it fits the CPU's L2 cache
 /// (journal/design/sqlite-writer-queue.md).
-const CACHE_SIZE_PRAGMA: &str = "PRAGMA main.cache_size=48";
+const CACHE_SIZE_PRAGMA: &CStr = c"PRAGMA main.cache_size=48";
 
 thread_local! {
     /// Whether a writer may be waiting for this thread: it is the writer's, or is sending a reply.
@@ -100,14 +101,17 @@ impl WriterQueue {
     /// If the connection is read-only, in a transaction, or not to a Porthold database, or if the
     /// schema cannot be read.
     pub fn start(connection: Connection) -> Result<Self> {
-        let connection = QueueConnection(connection);
+        Self::start_thread(QueueConnection::new(connection))
+    }
+
+    pub(crate) fn start_thread(connection: QueueConnection) -> Result<Self> {
         let database = connection.get_database()?;
         let options = connection.with_session(|session| session.options);
-        if options.is_read_only || !connection.0.is_autocommit() {
+        if options.is_read_only || !connection.is_autocommit() {
             let text = "a writer queue needs a writable connection with no open transaction";
             return Err(Error::Invalid(text.into()).into());
         }
-        connection.0.execute_batch(CACHE_SIZE_PRAGMA)?;
+        connection.execute_script(CACHE_SIZE_PRAGMA, &[])?;
         let (messages, receiver) = mpsc::channel();
         let counters = Arc::<Counters>::default();
         let arguments = (database.store().clone(), messages.clone(), counters.clone());
@@ -152,19 +156,30 @@ impl WriterQueue {
         let stop_guard = self.thread.as_ref().map(|(_, stop_guard)| stop_guard.clone());
         let run_transaction = move |connection: &QueueConnection| {
             let _captured = &stop_guard;
-            let value = transaction(&connection.0)?;
-            if writes_other_database(&connection.0) {
+            let value = transaction(connection.get_linked())?;
+            if writes_other_database(connection.get_linked()) {
                 connection
                     .with_session(|session| session.pipeline_mut().writes_other_database = true);
             }
             Ok(value)
         };
+        self.submit_job(self.timeout, run_transaction).await
+    }
+
+    /// Like [`Self::execute`]. After `timeout`, or a drop of the queue, the transaction is not run again.
+    /// It must write only the main database.
+    pub(crate) async fn submit_job<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        transaction: impl FnMut(&QueueConnection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<Committed<T>> {
         ffi::check_process()?;
-        let deadline = Deadline::now() + self.timeout;
+        let deadline = Deadline::now() + timeout;
         // Every holder of a permit has a deadline, which bounds this wait.
         let permit = self.capacity.clone().acquire_owned().await.expect("it is never closed");
         let (sender, reply) = oneshot::channel();
-        let job = Job::new(Box::new(TypedWork::new(run_transaction, sender)), deadline, permit);
+        let job =
+            Job::new(Box::new(TypedWork::new(transaction, sender)), deadline, timeout, permit);
         // A stopped writer drops the job, and with it the sender.
         let _ = self.messages.send(Message::Run(job));
         match reply.await {

@@ -66,7 +66,7 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Returns once the queue has stopped. No job is left then, since each delays the stop.
+    /// Returns once the queue has stopped. Only a job whose caller has left can be unfinished then.
     pub fn serve_jobs(mut self) {
         while !self.is_stopped {
             if let Some(job) = self.wait_for_job() {
@@ -127,6 +127,7 @@ impl<'a> Writer<'a> {
             let text = "a statement of the queue's connection is not reset";
             return Err(Error::Invalid(text.into()));
         }
+        self.set_timeout(job.timeout);
         while Deadline::now() < job.deadline {
             let is_idle = self.groups_in_flight.is_empty();
             let timeout = if is_idle { POLL_INTERVAL } else { IDLE_POLL_INTERVAL };
@@ -149,11 +150,11 @@ impl<'a> Writer<'a> {
             session.is_lock_reserved = true;
         });
         let mut jobs = Vec::with_capacity(GROUP_JOB_COUNT);
-        let mut is_schema_validated = false;
+        self.connection.begin_hold();
         let mut next_job = Some(first_job);
         let mut run_count = 0;
         while let Some(job) = next_job.take() {
-            jobs.extend(self.run_job(job, &mut is_schema_validated));
+            jobs.extend(self.run_job(job));
             self.retire_groups(Duration::ZERO);
             run_count += 1;
             let holds_lock = self.connection.with_session(|session| session.holds_lock());
@@ -178,6 +179,7 @@ impl<'a> Writer<'a> {
         if let Some(outcome) = self.with_pipeline(|pipeline| pipeline.outcome.take()) {
             return self.send_replies(jobs, outcome);
         }
+        self.set_timeout(jobs.iter().map(|job| job.timeout).max().expect("a group has a job"));
         match self.connection.with_session(|session| session.submit_group()) {
             Ok(ticket) => self.groups_in_flight.push_back((ticket, jobs)),
             Err(error) => self.send_replies(jobs, Err(error)),
@@ -185,7 +187,7 @@ impl<'a> Writer<'a> {
     }
 
     /// Returns `job` if its result depends on the group.
-    fn run_job(&self, mut job: Job, is_schema_validated: &mut bool) -> Option<Job> {
+    fn run_job(&self, mut job: Job) -> Option<Job> {
         if Deadline::now() >= job.deadline {
             self.send_replies(vec![job], Err(self.store.create_timeout_error("writer-queue")));
             return None;
@@ -194,12 +196,13 @@ impl<'a> Writer<'a> {
         if is_blocking {
             self.counters.blocking_runs.fetch_add(1, Ordering::Relaxed);
         }
+        self.set_timeout(job.timeout);
         let may_fetch = is_blocking || self.misses.is_none();
         self.with_pipeline(|pipeline| {
             pipeline.may_fetch = may_fetch;
             pipeline.has_discarded_changes = false;
         });
-        let result = self.run_transaction(&mut job, is_schema_validated);
+        let result = self.run_transaction(&mut job);
         let has_ended = self.connection.roll_back_transaction();
         assert!(has_ended, "the queue cannot continue: SQLite has no memory to roll back");
         let (failure, is_committed) = self.with_pipeline(|pipeline| {
@@ -219,12 +222,9 @@ impl<'a> Writer<'a> {
         Some(job)
     }
 
-    fn run_transaction(&self, job: &mut Job, is_schema_validated: &mut bool) -> crate::Result<()> {
-        if !*is_schema_validated {
-            self.connection.validate_schema()?;
-            *is_schema_validated = true;
-        }
-        self.connection.execute_cached("BEGIN")?;
+    fn run_transaction(&self, job: &mut Job) -> crate::Result<()> {
+        self.connection.validate_schema()?;
+        self.connection.execute_script(c"BEGIN", &[])?;
         let has_succeeded = job.work.run_function(self.connection);
         // The function may have ignored the error of a failed read.
         let (may_commit, writes_other_database) = self.with_pipeline(|pipeline| {
@@ -256,6 +256,10 @@ impl<'a> Writer<'a> {
         self.counters.restarts.fetch_add(1, Ordering::Relaxed);
         let misses = self.misses.as_ref().expect("a job that may fetch has no miss");
         assert!(misses.send((job, page)).is_ok(), "the fetcher outlives the writer");
+    }
+
+    fn set_timeout(&self, timeout: Duration) {
+        self.connection.with_session(|session| session.options.timeout = timeout);
     }
 
     fn with_pipeline<T>(&self, access: impl FnOnce(&mut Pipeline) -> T + Send) -> T {

@@ -137,8 +137,7 @@ impl Session<'_> {
             self.is_page_cache_stale = true;
         }
         self.spill_blocks()?;
-        let block_count: usize = self.list_own_layers().map(|layer| layer.blocks.len()).sum();
-        if block_count > MAX_BLOCK_COUNT {
+        if self.count_pending_blocks() > MAX_BLOCK_COUNT {
             return Err(VfsError::TooLarge(format!(
                 "the transaction overwrites more than {} bytes",
                 MAX_BLOCK_COUNT * PAGE_SIZE

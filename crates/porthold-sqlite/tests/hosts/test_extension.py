@@ -217,6 +217,7 @@ class ExtensionTest(unittest.TestCase):
         script = """UPDATE t SET x = 0;
             WITH RECURSIVE ids(id) AS (SELECT 0 UNION ALL SELECT id FROM ids LIMIT 200000000)
             SELECT count(*) FROM ids"""
+        self.assertEqual(query_value(connection, "SELECT porthold_explain(?)", script), "group commit")
         with ThreadPoolExecutor() as executor:
             call = executor.submit(query_value, connection, "SELECT porthold_execute(?)", script)
             while not call.done():
@@ -278,7 +279,7 @@ for name in [URI, URI + "&old"]:
             add_increments(primary)
         for connection in [primary, *connections]:
             connection.close()
-        # The process has resigned, so another primary can open.
+        # The queue has stopped and resigned, so another primary can open.
         script = "SELECT porthold_execute('UPDATE t SET x = x - ?', 20) > 0; SELECT x FROM t;"
         self.assertEqual(self.run_shell(self.get_uri("primary"), script), "1\n300")
 
@@ -293,6 +294,7 @@ for name in [URI, URI + "&old"]:
         execute_script(first, "CREATE TEMP TABLE t (name, x)")
         with self.assertRaisesRegex(sqlite3.OperationalError, "must not contain PRAGMA"):
             execute_script(first, "PRAGMA ignore_check_constraints=1")
+        self.assertEqual(query_value(second, "SELECT porthold_explain(?)", script), "group commit")
         for change_state, undo_change in [
             (lambda: second.execute("PRAGMA query_only=1"), lambda: second.execute("PRAGMA query_only=0")),
             (

@@ -21,6 +21,7 @@ NEW_LABEL = [
 # The substitutions of each build, beside its label.
 BUILDS = {
     "unchanged": [],
+    "collation_layout": [(r"\nstruct CollSeq \{", r"\g<0> void *padding;")],
     "module_layout": [(r"\nstruct Module \{", r"\g<0> void *padding;")],
     "rtree_blob": [(r"static int rtreeSavepoint\(.*\)\{", r"\g<0> return SQLITE_OK;")],
 }
@@ -50,6 +51,7 @@ def compare_names(*names):
 connection = connect()
 connection.executescript("DROP TABLE IF EXISTS users; CREATE TABLE users AS SELECT 'Müller' AS name, 0 AS count")
 script = "UPDATE users SET count = count + 1 WHERE name = 'mueller' COLLATE NOCASE"
+print(fixture.query_value(connection, "SELECT porthold_explain(?)", script))
 connection.create_collation("NOCASE", compare_names)
 fixture.query_value(connection, "SELECT porthold_execute(?)", script)
 print(fixture.query_value(connection, "SELECT count FROM users"))
@@ -88,7 +90,11 @@ class VersionTest(unittest.TestCase):
         self.assertEqual(self.run_script("unchanged", HEADER_SCRIPT), "1")
 
     def test_script_uses_a_replaced_collation(self):
-        self.assertEqual(self.run_script("unchanged", COLLATION_SCRIPT), "1")
+        self.assertEqual(self.run_script("unchanged", COLLATION_SCRIPT), "group commit\n1")
+
+    def test_script_has_its_own_commit_if_collations_cannot_be_read(self):
+        output = self.run_script("collation_layout", COLLATION_SCRIPT)
+        self.assertRegex(output, "^own commit: this SQLite does not show .*\n1$")
 
     def test_open_is_refused_if_modules_cannot_be_read(self):
         self.assertIn("unknown layout", self.run_script("module_layout", "connect()"))

@@ -165,7 +165,7 @@ fn blob_reads_no_lost_commit() {
 
 #[test]
 fn autocommit_result_does_not_depend_on_a_lost_commit() {
-    let script = format!("SELECT porthold_execute('{INSERT}')");
+    let script = format!("SELECT porthold_execute('SAVEPOINT first; {INSERT}')");
     for sql in [INSERT, "DELETE FROM accounts WHERE id = 2 AND balance = 100", &script] {
         let mut scenario =
             Scenario::hold_commit(&format!("{INSERT}; UPDATE accounts SET balance = 0"));

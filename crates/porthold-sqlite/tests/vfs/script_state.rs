@@ -27,6 +27,10 @@ fn execute_script(connection: &Connection, script: &str) -> rusqlite::Result<()>
     connection.prepare_cached("SELECT porthold_execute(?)")?.query_row([script], |_| Ok(()))
 }
 
+fn explain_script(connection: &Connection, script: &str) -> String {
+    connection.query_row("SELECT porthold_explain(?)", [script], |row| row.get(0)).unwrap()
+}
+
 fn execute_plain_transaction(connection: &Connection, script: &str) -> rusqlite::Result<()> {
     let result = connection.execute_batch(&format!("BEGIN; {script}; COMMIT"));
     if !connection.is_autocommit() {
@@ -220,13 +224,15 @@ fn does_not_take_a_new_statement_for_a_finalized_one() {
 #[test]
 fn follows_the_last_rowid_and_the_counts_of_changes() {
     let sql = "INSERT INTO steps (rowid) VALUES (70), (71), (72)";
-    for function in ["last_insert_rowid", "changes", "total_changes"] {
+    for function in ["last_insert_rowid", "total_changes"] {
         check_meaning_after_sql(&format!("UPDATE items SET amount = {function}()"), sql);
     }
     let connection = Cluster::new().start_primary().connect();
     connection.execute_batch(SCHEMA).unwrap();
     execute_script(&connection, "INSERT INTO audit VALUES (41, 0)").unwrap();
     assert_eq!(connection.last_insert_rowid(), 41);
+    let error = execute_script(&connection, "UPDATE items SET amount = changes()").unwrap_err();
+    assert_contains(error, "must not call changes() before it has written");
     let trigger = "CREATE TRIGGER count AFTER DELETE ON audit
         BEGIN UPDATE items SET amount = 0; INSERT INTO steps VALUES (changes()); END";
     connection.execute_batch(trigger).unwrap();
@@ -287,6 +293,43 @@ fn commits_all_of_a_script_or_nothing() {
     execute_script(&connection, &script).unwrap();
     let sql = "SELECT sum(amount) + user_version FROM items, pragma_user_version";
     assert_eq!(query_value::<i64>(&connection, sql), 49);
+}
+
+#[test]
+fn ordinary_scripts_share_commits_despite_unrelated_state() {
+    let primary = Cluster::new().start_primary();
+    let mut connection = primary.connect();
+    connection.execute_batch(SCHEMA).unwrap();
+    let sql = "CREATE TEMP TABLE other (x); ATTACH ':memory:' AS local; PRAGMA case_sensitive_like=1;
+        PRAGMA cache_size=10; PRAGMA synchronous=OFF; CREATE INDEX names ON items (name COLLATE NOCASE);
+        CREATE INDEX amounts ON items (amount)";
+    connection.execute_batch(sql).unwrap();
+    connection.create_scalar_function("custom", 0, FunctionFlags::default(), |_| Ok(7)).unwrap();
+    connection.create_collation("custom", |left, right| right.cmp(left)).unwrap();
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true).unwrap();
+    // better-sqlite3 does this on every connection.
+    connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, 1 << 29).unwrap();
+    set_authorizer(&mut connection, |action| {
+        matches!(action, AuthAction::DropTable { .. }).then_some(Authorization::Deny)
+    });
+    let script = "-- A payment
+        UPDATE items SET amount = max(amount - ?, 0) WHERE name = ? COLLATE NOCASE AND amount = 3;
+        INSERT INTO audit (value) SELECT datetime('now') WHERE changes() = 1;
+        REPLACE INTO cards VALUES (last_insert_rowid()) RETURNING id;
+        WITH ids AS (SELECT value FROM json_each(?)) DELETE FROM audit WHERE id IN ids;
+        SELECT count(*), rank() OVER (ORDER BY name) FROM items GROUP BY name; -- the end";
+    assert_eq!(explain_script(&connection, script), "group commit");
+    let statistics = "ANALYZE; UPDATE sqlite_stat1 SET stat = iif(idx = 'names', ?1, ?2)";
+    for (names, amounts) in [("9999 1", "9999 9999"), ("9999 9999", "9999 1")] {
+        let sql =
+            statistics.replace("?1", &format!("'{names}'")).replace("?2", &format!("'{amounts}'"));
+        connection.execute_batch(&format!("{sql}; ANALYZE sqlite_schema")).unwrap();
+        assert_eq!(explain_script(&connection, script), "group commit");
+    }
+    assert_contains(
+        explain_script(&connection, "SELECT custom()"),
+        "own commit: custom() is defined",
+    );
 }
 
 #[test]
@@ -398,7 +441,7 @@ fn follows_a_commit_hook() {
 }
 
 #[test]
-fn runs_the_update_hook() {
+fn runs_the_update_hook_and_shares_commits_once_it_is_removed() {
     let primary = Cluster::new().start_primary();
     let mut connection = primary.connect();
     connection.execute_batch(SCHEMA).unwrap();
@@ -407,6 +450,8 @@ fn runs_the_update_hook() {
     connection.update_hook(Some(hook)).unwrap();
     execute_script(&connection, INCREMENT).unwrap();
     assert_eq!(row_ids.try_iter().collect::<Vec<_>>(), [1, 2, 3, 4]);
+    connection.update_hook(None::<fn(_, &str, &str, i64)>).unwrap();
+    assert_eq!(explain_script(&connection, INCREMENT), "group commit");
 }
 
 #[test]

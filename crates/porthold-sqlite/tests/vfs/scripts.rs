@@ -1,4 +1,4 @@
-//! `porthold_execute`, which runs a script as one transaction.
+//! `porthold_execute`, which gives plain connections the writer queue.
 
 use std::thread;
 
@@ -100,4 +100,26 @@ fn refuses_a_call_that_cannot_commit() {
         assert_contains(connection.execute_batch(sql).unwrap_err(), expected);
     }
     assert_eq!(get_total(&connection), 1_000);
+}
+
+#[test]
+fn constraint_error_that_depends_on_a_lost_commit_is_never_returned() {
+    let cluster = Cluster::new();
+    let old = cluster.start_primary();
+    let _reader = old.create_accounts(10);
+    let (first, second) = (old.connect(), old.connect());
+    let sql = "SELECT porthold_execute('INSERT INTO accounts (id, balance) VALUES (99, 1)')";
+    let requests = &old.log.gates().append.requests;
+    requests.hold_if(is_commit);
+    thread::scope(|scope| {
+        let get_sequenced_lsn = || old.database.compute().begin_chain().unwrap().get_start_lsn();
+        for connection in [first, second] {
+            let start_lsn = get_sequenced_lsn();
+            scope.spawn(move || assert_fails(&connection, sql, SQLITE_IOERR_FSYNC));
+            wait_until(|| get_sequenced_lsn() > start_lsn);
+        }
+        let new = cluster.start_primary();
+        requests.open();
+        assert_eq!(get_total(&new.connect()), 1_000);
+    });
 }

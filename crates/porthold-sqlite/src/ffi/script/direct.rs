@@ -1,4 +1,4 @@
-//! `porthold_execute`: runs a script as one plain transaction on the caller's connection.
+//! Runs a script as one plain transaction on the caller's connection.
 //!
 //! The script is compiled before it takes the write lock, and no call of the application comes
 //! between its statements, so it holds the lock for as short a time as SQLite allows.
@@ -6,19 +6,18 @@
 use std::ffi::CStr;
 use std::time::Instant;
 
-use porthold_core::{Error, Lsn};
+use porthold_core::Lsn;
 use rusqlite::ErrorCode;
-use rusqlite::ffi::{SQLITE_ERROR, SQLITE_RANGE, sqlite3_value};
+use rusqlite::ffi::{SQLITE_ERROR, sqlite3_value};
 
-use super::connection::{RawConnection, create_sql_error};
-use super::dry_run::prefetch_script;
-use super::functions::Call;
-use super::keyword::{is_data_statement, split_keyword};
-use super::report::add_vfs_reason;
-use super::statement::Statement;
-use super::transaction::AbortStatement;
 use crate::Result;
-use crate::error::VfsError;
+use crate::ffi::connection::{RawConnection, create_sql_error};
+use crate::ffi::dry_run::prefetch_script;
+use crate::ffi::functions::Call;
+use crate::ffi::keyword::{is_data_statement, split_keyword};
+use crate::ffi::report::add_vfs_reason;
+use crate::ffi::statement::{Statement, check_parameter_count};
+use crate::ffi::transaction::AbortStatement;
 use crate::store::POLL_INTERVAL;
 
 /// The pragmas whose effect commits or rolls back with the transaction.
@@ -27,19 +26,8 @@ const TRANSACTIONAL_PRAGMAS: [&str; 3] = ["USER_VERSION", "APPLICATION_ID", "DEF
 const MAX_COMPILED_COUNT: usize = 64;
 
 /// Returns the transaction's token once it is durable.
-pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
-    if call.options.is_read_only {
-        return Err(Error::ReadOnly { primary: None }.into());
-    }
-    // The caller could not see the commit.
-    if call.snapshot_lsn.is_some()
-        || call.with_file(|file| file.session.is_lock_reserved)
-        || !call.connection.is_autocommit()
-    {
-        let text = "porthold_execute must be a statement of its own, outside a transaction";
-        return Err(VfsError::Refused(text.into()).into());
-    }
-    let (text, arguments) = (call.get_text("script")?, &call.values[1..]);
+pub(super) fn execute_directly(call: &Call<'_>, text: &CStr) -> Result<Lsn> {
+    let arguments = &call.values[1..];
     // SAFETY: the file is the call's database, of which no method is running.
     unsafe { prefetch_script(call.connection.get_file(call.schema), text, arguments) };
     let mut script = Script::new(call.connection, text, arguments);
@@ -54,12 +42,11 @@ pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
         session.forget_base();
         token
     })?;
-    result?;
-    call.report_commit(token)
+    result.map(|()| token)
 }
 
 /// The statements of a script that have not run.
-pub(super) struct Script<'a> {
+pub(in crate::ffi) struct Script<'a> {
     connection: RawConnection,
     /// They have their arguments, and precede `text`.
     statements: Vec<Statement>,
@@ -98,15 +85,7 @@ impl<'a> Script<'a> {
         let statement = self.prepare_statement(self.text)?;
         let text = &self.text[statement.text_length..];
         let parameter_count = self.parameter_count + statement.get_parameter_count();
-        let argument_count = self.arguments.len();
-        if parameter_count > argument_count || text.is_empty() && parameter_count < argument_count {
-            let bound = if text.is_empty() { "" } else { "at least " };
-            let message = format!(
-                "the script has {bound}{parameter_count} parameters, but {argument_count} arguments \
-                 were given"
-            );
-            return Err(create_sql_error(SQLITE_RANGE, message));
-        }
+        check_parameter_count(parameter_count, text, self.arguments.len())?;
         // SAFETY: the arguments are those of the running call.
         unsafe {
             statement.bind_arguments(&self.arguments[self.parameter_count..parameter_count])
