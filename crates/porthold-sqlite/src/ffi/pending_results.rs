@@ -37,9 +37,13 @@ impl OpenFile {
 
     fn has_visible_results(&self) -> bool {
         let connection = self.get_connection();
+        let has_running_query = || {
+            !self.get_tracer().is_some_and(|tracer| tracer.is_running_without_rows())
+                && connection.has_running_query()
+        };
         // An attached file can commit without this one.
         !self.session.is_lock_reserved
-            && (connection.has_running_query() || connection.has_attached_database())
+            && (has_running_query() || connection.has_attached_database())
     }
 
     /// Waits if `statement` could show what the transaction has read. SQLite has cached those pages,

@@ -51,6 +51,8 @@ pub(super) struct Tracer {
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
     write_coverage: Cell<WriteCoverage>,
+    /// Whether the last event was the start of a statement that returns no rows and runs alone.
+    has_started_without_rows: Cell<bool>,
 }
 
 /// What gives an end event to each write of the current or last write transaction.
@@ -106,6 +108,7 @@ impl TraceRegistration {
                 refusal: Cell::new(None),
                 committed_statements: RefCell::default(),
                 write_coverage: Cell::new(WriteCoverage::Callback),
+                has_started_without_rows: Cell::new(false),
             })
         });
         tracer.files.borrow_mut().push(file);
@@ -144,6 +147,14 @@ impl Tracer {
         }
     }
 
+    /// Returns true only if one statement is running, and it returns no rows. Unlike a search of the
+    /// prepared statements, it takes constant time.
+    pub fn is_running_without_rows(&self) -> bool {
+        self.has_started_without_rows.get()
+            && self.layout.count_running_statements(self.connection) == 1
+            && !self.is_replaced()
+    }
+
     pub fn is_compiling(&self) -> bool {
         self.layout.is_compiling(self.connection)
     }
@@ -172,6 +183,7 @@ impl Tracer {
             self.application_trace.set(current);
             // These may have ended unobserved.
             self.committed_statements.borrow_mut().clear();
+            self.has_started_without_rows.set(false);
             if self.write_coverage.get() == WriteCoverage::Callback {
                 self.write_coverage.set(WriteCoverage::Incomplete);
             }
@@ -261,6 +273,9 @@ impl Tracer {
             is_only_statement: layout.count_running_statements(connection) == 1,
             is_part_of_commit: layout.is_ending_transaction(connection),
         };
+        // SAFETY: guaranteed by the caller.
+        let has_rows = unsafe { (get_api().column_count)(statement) } > 0;
+        self.has_started_without_rows.set(start.is_only_statement && !has_rows);
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
         if let Err(error) = result {
@@ -319,6 +334,7 @@ impl Tracer {
     /// `statement` is that of a `SQLITE_TRACE_PROFILE` event. It has halted, or is about to be reset.
     unsafe fn handle_end(&self, statement: *mut sqlite3_stmt) {
         let Self { connection, layout, .. } = *self;
+        self.has_started_without_rows.set(false);
         let commit = (self.committed_statements.borrow_mut())
             .extract_if(.., |(handle, _)| *handle == statement)
             .next();

@@ -152,6 +152,19 @@ fn query_waits_only_for_a_page_that_is_not_durable() {
 }
 
 #[test]
+fn query_under_a_new_trace_callback_reads_no_lost_commit() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    let _successor = scenario.lose_commit();
+    // SAFETY: the connection is open.
+    #[allow(unsafe_code)]
+    unsafe {
+        sqlite3_trace_v2(scenario.connection.handle(), 0, None, std::ptr::null_mut());
+    }
+    assert_io_error(&scenario.connection.execute_batch(SELECT_BALANCE).unwrap_err(), "");
+}
+
+#[test]
 fn blob_reads_no_lost_commit() {
     let update = "UPDATE accounts SET padding = zeroblob(400) WHERE id = 1";
     for (prefix, is_read_only) in [("", true), ("", false), (DEPOSIT, true)] {
