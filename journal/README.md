@@ -135,6 +135,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [snapshot-holds](design/snapshot-holds.md): A long read keeps its snapshot through the log's status calls.
 - [btree-prefetch](design/btree-prefetch.md): Predicting a cold query's next pages from its B-trees.
 - [sqlite-writer-queue](design/sqlite-writer-queue.md): A queue gives SQL transactions group commit.
+- [sqlite-group-commit](design/sqlite-group-commit.md): Plain transactions pass the lock on before they are durable.
 - [sqlite-script-isolation](design/sqlite-script-isolation.md): What a `porthold_execute` script means.
 - [sqlite-primary-role](design/sqlite-primary-role.md): Who may replace a SQLite primary.
 - [sqlite-interrupts](design/sqlite-interrupts.md): Ending a script's transaction under an interrupt.

@@ -5,7 +5,9 @@ payment on a database of 10 times the cache misses 1.3 times, at 1 to 5 ms each.
 leave 33 us under the lock, so neither wait can happen there. Figures are by `examples/benchmark`, on a
 shared 32-core VM unless they say otherwise.
 
-## Plain connections hold the lock until the commit is durable
+## Plain connections held the lock until the commit was durable
+
+[They no longer do](sqlite-group-commit.md), and the queue no longer has a task for its differences.
 
 The cost is large: 414 to 428 commits a second, against 1,432 to 1,526 on a local file. Releasing the
 lock once the commit is sequenced would let the next transaction build on one that may be lost, which

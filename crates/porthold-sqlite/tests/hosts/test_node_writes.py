@@ -152,6 +152,7 @@ class NodeWriteTest(unittest.TestCase):
 
     def test_process_reads_its_own_writes_and_role_replica_cannot_write(self):
         writer, reader = self.connect("replica-1"), self.connect("replica-1", "replica")
+        self.assertIn("uses a node", query_value(writer, "SELECT porthold_explain(?)", DEPOSIT))
         for count in range(1, 200):
             query_value(writer, "SELECT porthold_execute(?, 1, 1)", DEPOSIT)
             self.assertEqual(query_value(reader, "SELECT sum(balance) FROM accounts"), count)

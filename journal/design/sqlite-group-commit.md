@@ -1,0 +1,86 @@
+# Group commit for plain SQLite transactions
+
+A plain connection held the write lock until its commit was durable, so all connections together made one commit for each round trip to the
+log: about 500 a second. [The writer queue's entry](sqlite-writer-queue.md) called early release unsafe, because SQLite returns rows and errors
+with no call to the VFS. The [statement trace](sqlite-statement-trace.md) has since given the VFS the start and the end of each statement.
+
+## What waits
+
+The lock passes on once a commit is sequenced. The next holder reads the snapshot under the pending records, and `pending_results.rs` makes
+it wait before the application can learn anything from them.
+
+| Exit | Where it waits | Why there |
+|---|---|---|
+| Rows and blobs | In `xRead` and `xFetch`, and at the statement's start | A row event cannot fail. Pages that an earlier write has read are in SQLite's cache |
+| An error | At the end event, which resets the statement and replaces its code | The reset frees a message such as "UNIQUE constraint failed" |
+| `ROLLBACK` | At its start, after releasing the lock | Nothing can replace `SQLITE_DONE` once the connection is in autocommit mode |
+| The schema | At the read of page 1, if more than its counters differ | A lost commit and its replacement can share a schema cookie |
+| An attached file | Like rows | A WAL file commits in phase one, and an unchanged main database gets no call before that |
+
+Every commit changes page 1, so "the page has a pending change" would make every query wait. The VFS compares the bytes that were read instead, and
+ignores the header's counters. Only pragmas return those, and they always wait. (`sqlite_dbpage` and `dbstat` could show them too.) With 4 KiB pages this also
+keeps the first table's root, which shares a block with page 1, from counting as changed.
+
+A wait is for the last pending commit, not for the page's. A later commit can restore a page's old bytes, and the transaction would then show half of it.
+
+No callback covers `sqlite3_changes`, `sqlite3_last_insert_rowid`, or a writable blob on a page that SQLite has cached. Python reads the first two after every
+write, so waiting for them would end group commit. Waiting whenever a connection has functions of its own was rejected too: Django and SQLAlchemy
+register some on every connection. The manual calls all of these provisional until the transaction ends.
+
+## Waiting for the lock
+
+SQLite takes its snapshot before it asks for the lock, and under load that snapshot is always stale.
+
+| Option | Verdict |
+|---|---|
+| Take the lock at `xLock(SHARED)` if a write is running | It cannot tell which database the statement writes |
+| Wait in `xSleep`, as before | The waiter leaves the queue 10 times in its first 100 ms, nothing promises another attempt, and `busy_timeout=0` fails on a free lock |
+| **Refuse the first request, and wait in a busy handler that is installed for that one call** | Chosen. It needs two more private fields, and deletes the tickets and the thread-local state |
+
+## Scripts stay in the queue
+
+The plan was to make `porthold_execute` a plain transaction and delete the [comparison of bytecode](sqlite-script-isolation.md). Commit 62e63f8a did.
+These are `benchmark compare`'s payments a second from 512 threads, in three rounds on an idle 32-core VM:
+
+| | 0.4.0 | With 62e63f8a |
+|---|---|---|
+| `WriterQueue` | 30,247 to 39,442 | 39,257 to 51,350 |
+| `porthold_execute` | 33,389 to 35,768 | 4,186 to 4,428 |
+| `BEGIN` and `COMMIT` | 479 to 517, on one connection | 3,939 to 4,030 |
+
+So 61f22096 restored the queue for an embedded primary's scripts. Running them on one thread with their callers' connections is not possible: each caller holds its
+connection's mutex. Scripts through a node, and those that compile differently, are plain transactions.
+
+The queue itself lost its committer task and its layers. It takes the lock for each group, and so shares it fairly with other processes.
+
+## Where a hold's time goes
+
+30,000 holds a second leave 33 us each, and 10,000 leave 100. The queue's one thread needs 20 us for a payment. These are median microseconds from timers in the
+VFS, on a VM at a load average of 55, where that thread needed about 50:
+
+| Phase | Plain, embedded | Plain, node | Script, node |
+|---|---|---|---|
+| Decode the grant | 4 | 5 | 4 |
+| Drop SQLite's cache, read page 1, begin | 20 | 23 | 26 |
+| Three statements | 113 | 101 | 62 |
+| Compute the differences | 15 | 8 | 8 |
+| Submit | 31 | 8 | 8 |
+
+Passing the lock between processes added 70 to 90 us on the idle VM. The profile is flat: `memmove` has 5%, and no other function over 3%. Each hold runs on a
+thread that has slept for 63 others, so its code and data have left the core's caches. That and the hand-over stand between these rates and 10,000.
+
+Running the script once just before it takes the lock, to warm those caches, cut its statements only from 41 and 46 us to 36 to 41, on its own connection or another.
+That was with two processes at a load average of 90, and was not kept.
+
+## Cold writes
+
+A plain transaction cannot be repeated after a miss, as a queued one is. So after a miss under the lock, a connection runs its next 64 scripts or first statements on a
+private connection first, without the lock, and rolls them back. Its own connection would call hooks and functions twice.
+
+`benchmark commits --accounts 2000000 --processes 32`, one run of 3 s from an empty cache at a load average of 45: 812 scripts a second, against 121 transactions
+that start with `BEGIN IMMEDIATE` and so fetch under the lock.
+
+## Checks
+
+Sixteen deliberate breaks each removed one wait or guard. Fifteen failed a test. The other, a script that only reads the database and writes a temporary table,
+has a test now. `concurrent_differential.rs` passed seeds 0 to 81, and the single-threaded comparison seeds 0 to 119.
