@@ -7,8 +7,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-/// The longest that a thread polls for one event.
-const SPIN_DURATION: Duration = Duration::from_micros(300);
+/// The longest that a thread polls for one event: about three holds of a SQL payment.
+const SPIN_DURATION: Duration = Duration::from_micros(600);
 /// A longer yield has given the core to a thread that is not part of a short hold.
 const SLOW_YIELD_DURATION: Duration = Duration::from_micros(500);
 /// A slow yield adds this many times its duration to the process's penalty, which time pays off.

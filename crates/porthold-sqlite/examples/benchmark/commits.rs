@@ -108,7 +108,10 @@ fn time_variant(
     arguments: &Arguments,
 ) -> Result<Vec<i64>> {
     let location = cluster.get_location(variant.get_node(), "primary");
-    query_value::<i64>(&open_connection(&location)?, "SELECT sum(balance) FROM accounts")?;
+    // A page that one scan has loaded is not a hit in shared memory until its second read.
+    for _ in 0..2 {
+        query_value::<i64>(&open_connection(&location)?, "SELECT sum(balance) FROM accounts")?;
+    }
     if variant == Variant::Replica {
         let primary = open_connection(&cluster.get_location(Some("primary"), "replica"))?;
         query_value::<i64>(&primary, "SELECT sum(balance) FROM accounts")?;
