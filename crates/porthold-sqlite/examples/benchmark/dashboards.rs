@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rusqlite::Connection;
 use rusqlite::types::ValueRef;
@@ -195,8 +196,15 @@ fn list_queries(payment_count: i64) -> [Query; WORKLOAD.len()] {
 }
 
 fn hash_all_results(connection: &Connection, queries: &[Query]) -> Result<Vec<Vec<i64>>> {
-    let hash_query_results = |query: &Query| {
-        query.parameters.iter().map(|&value| hash_result(connection, query.sql, value)).collect()
+    let hash_query_results = |Query { sql, parameters }: &Query| {
+        // In one order, all processes of a cold pass would wait for the same fetch.
+        let mut indices = Vec::from_iter(0..parameters.len());
+        indices.shuffle(&mut rand::rng());
+        let mut hashes = vec![0; parameters.len()];
+        for index in indices {
+            hashes[index] = hash_result(connection, sql, parameters[index])?;
+        }
+        Ok(hashes)
     };
     queries.iter().map(hash_query_results).collect()
 }
