@@ -45,3 +45,9 @@ After a refusal for overload, the asking replica fetches only if the queue is un
 
 **A starved replica** (132fe875). An unbatched peer read costs each end more CPU time than a batched fetch costs one. A refusal would cost the owner nearly as much as a page, so a worker whose own queries keep waiting over 30 ms says so in each reply,
 and is then bypassed and probed. It bypasses its owners too. Neither applies while the page service is congested, which is then the scarcer resource. Only unit tests and the simulation cover this: its gain was not measured.
+
+## On an idle machine
+
+`mass-restart` at full size and commit 132fe875 made 1.20 fetches a distinct page against 2.43 without peers, and no query failed from 3 s on. `fleet-cache` with peers alone made 0.008 fetches a query, also 2 GiB behind, where it had made 0.071 on a machine that stalled.
+The manual has [both](../../docs/fleet-cache.md#measurements) [tables](../../docs/replacement.md#measurements). Peers still failed more queries in the first 3 s, when the replicas' 14 cores were saturated.
+The backlog rule could bypass them there, if late fetches alone did not count as congestion. It would trade fetches for failures, and was not tried.

@@ -33,10 +33,23 @@ of which 0.25 were the injected delay. A step passed a replica's thread four tim
 | Installing the image and answering the waiter | 7% |
 | The owner's read and its encoding | 3.5% |
 | Replay, at 2,000 commits/s, and the eviction tuner | 6.5% |
-| The injected delay's timer | 1% |
+| The injected delay's timer, as far as `perf` shows it | 1% |
 
 A step that misses is three TCP sends and three receives on the replicas, and those are about 60% of its 80 to 90 us. The limit of 8 us for a request and its reply
 was measured with threads that never sleep and whose caches are warm. Here one send takes about 9 us.
+
+That profile is of a machine whose CPUs never idle. On the idle one, at commit 132fe875, a step costs more the lower the rate:
+
+| `scattered-steps` | Query p50, p99, ms | Cores | Sleeps a second | CPU a step, with replay, us |
+|---|---|---|---|---|
+| 16,000 queries/s | 9.4, 19.5 | 12.5 | 26,000 | 94 |
+| The same with three pinned threads each, which left the load too few cores (not valid) | 8.2, 26.9 | 14.6 | 88,000 | 108 |
+| 8,000 queries/s | 6.9, 13.5 | 9.5 | 54,000 | 142 |
+| The same with two pinned threads each | 6.0, 11.8 | 9.3 | 67,000 | 140 |
+| 16,000 queries/s, routed by the client library | 3.3, 7.2 | 4.7 | 71,000 | 38 |
+
+So below saturation the wake-ups do matter. A C loop that arms a timer for 275 us and waits for it takes 10 us to arm it, 30 us of CPU in all, and wakes 40 us late. `perf` hides most of that, since its own timer is usually the earlier one.
+Up to a fifth of a step's CPU time is therefore the injected delay's, which a real network would not cost.
 
 ## What stands in the way
 
@@ -46,7 +59,7 @@ With forty replicas a connection is quieter still. So the packets cannot be shar
 | Idea | Why it was not built |
 |---|---|
 | Not caching a copy until its second miss | Installing is under 4% of the profile, and a page that is read twice would cost two peer reads |
-| One timer descriptor for all of a worker's injected delays | 1% |
+| One timer descriptor for all of a worker's injected delays | The thread sleeps during almost every delay, so it would be armed as often |
 | Suppressing the acknowledgement of a reply | A test showed that the kernel sends one only after two replies in a row |
 | Unix sockets between replicas of one machine | It would speed up only the benchmark |
 | A cheaper replay | At 20,000 commits/s it took 0.10 cores, or 5 us a commit: 31% applying, 23% the transport and 13% wake-ups. No part is large |
