@@ -74,6 +74,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [load-balancers](design/load-balancers.md): A former primary closes a pool's connections, and no unused ring is created.
 - [python-wheel](design/python-wheel.md): How the wheel is built and loaded, and how Django carries session tokens.
 - [attached-readers](design/attached-readers.md): How a process that reads a node's cache asks that node for the rest.
+- [write-lock](design/write-lock.md): A lock in the primary that passes on before a commit is durable, and what a hand-over costs.
 - [attached-memory](design/attached-memory.md): What such a process maps, and how it survives the node's restart.
 - [pipelining](design/pipelining.md): What pipelined commands may assume of each other.
 - [tagged-requests](design/tagged-requests.md): Tags let many sessions share a connection.

@@ -1,8 +1,8 @@
 //! Serves the write lock to attached processes. See `journal/design/write-lock.md`.
 //!
 //! The primary runs a session for each writer. A replica passes its writers' messages to the primary's
-//! admin port unchanged, over one connection. All of it runs on one thread, which starts with the first
-//! writer, so that a hand-over wakes no thread of the node and no read delays it.
+//! admin port unchanged, over one connection. That runs on its own thread, which starts with the first
+//! writer, so that no read delays a hand-over.
 
 mod contention;
 mod link;

@@ -131,7 +131,8 @@ pub trait WriteLock: Send {
     fn release(&mut self);
 
     /// Commits `writes` on top of the grant, without waiting for the log. The outcome is due within
-    /// `timeout`. An empty commit proves that the grant was current. Any failure ends the hold.
+    /// `timeout`. An empty commit proves that the grant was current. If a commit is refused, so is
+    /// every later one of the hold. Call [`Self::release`] after any error.
     ///
     /// # Errors
     ///
