@@ -76,10 +76,13 @@ def read_outcomes(path):
     return {int(payment_id): outcome for payment_id, outcome in map(str.split, lines)}
 
 
-class NodeWriteTest(unittest.TestCase):
+class ClusterTest(unittest.TestCase):
+    options = ()
+
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.run_porthold("up", "--replicas", "2", "--candidates", "1", "--cache-size", "64MiB", "--detach")
+        options = ["--replicas", "2", "--candidates", "1", "--cache-size", "64MiB", *self.options]
+        self.run_porthold("up", *options, "--detach")
         self.addCleanup(self.run_porthold, "down")
         self.connect("primary").executescript(SCHEMA)
 
@@ -92,6 +95,8 @@ class NodeWriteTest(unittest.TestCase):
     def connect(self, node, role="primary"):
         return self.enterContext(contextlib.closing(connect_database(self.get_uri(node, role))))
 
+
+class NodeWriteTest(ClusterTest):
     def start_process(self, target, *arguments):
         process = PROCESSES.Process(target=target, args=arguments)
         process.start()
@@ -162,6 +167,16 @@ class NodeWriteTest(unittest.TestCase):
                     connection.execute(sql)
                 self.assertEqual(context.exception.sqlite_errorname, "SQLITE_READONLY")
 
+    def test_free_lock_needs_no_busy_timeout(self):
+        for node in ["primary", "replica-1"]:
+            for prefix in ["BEGIN", "BEGIN IMMEDIATE", "BEGIN; SELECT count(*) FROM accounts"]:
+                connection = self.connect(node)
+                connection.execute("PRAGMA busy_timeout=0")
+                for _ in range(20):
+                    connection.executescript(f"{prefix}; UPDATE accounts SET balance = balance + 1 WHERE id = 1; COMMIT")
+                    connection.executescript(f"{prefix}; DELETE FROM accounts; ROLLBACK")
+        self.assertEqual(query_value(connection, "SELECT sum(balance) FROM accounts"), 120)
+
     def test_large_transactions_commit_or_roll_back_whole(self):
         for node in ["primary", "replica-1"]:
             connection = self.connect(node)
@@ -170,6 +185,25 @@ class NodeWriteTest(unittest.TestCase):
                 self.assertEqual(query_value(connection, "SELECT avg(length(padding)) FROM accounts"), expected_length)
             connection.executescript("VACUUM; UPDATE accounts SET padding = randomblob(500); VACUUM")
             self.assertEqual(query_value(self.connect("replica-0"), "PRAGMA integrity_check"), "ok")
+
+
+class LaggingReplicaTest(ClusterTest):
+    options = ("--log-stream-delay", "200ms")
+
+    def test_writer_and_its_cursor_read_commits_that_are_not_replayed(self):
+        other = self.connect("primary")
+        uri = self.get_uri("replica-1") + "&consistency=session"
+        connection = self.enterContext(contextlib.closing(connect_database(uri)))
+        last_id = ACCOUNT_COUNT - 1
+        for count in range(1, 4):
+            other.execute(DEPOSIT, [1, last_id])
+            connection.execute("BEGIN IMMEDIATE")
+            cursor = connection.execute("SELECT balance FROM accounts")
+            connection.execute(DEPOSIT, [10, last_id - 100])
+            connection.execute("COMMIT")
+            connection.execute("PRAGMA shrink_memory")
+            self.assertEqual(sum(balance for (balance,) in cursor), 11 * count)
+            self.assertEqual(query_value(connection, "SELECT sum(balance) FROM accounts"), 11 * count)
 
 
 class TokenTest(unittest.TestCase):
