@@ -21,7 +21,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 use self::job::{Job, Replies, TypedWork};
 use self::writer::{Message, Writer};
-use crate::ffi::{self, QueueConnection};
+use crate::ffi::{self, ForkGuard, QueueConnection};
 use crate::store::run_with_thread_locals;
 use crate::{Database, Result};
 
@@ -90,6 +90,8 @@ pub struct WriterQueue {
     counters: Arc<Counters>,
     /// Dropped after `_database`, so that no task of the compute drops its last handle.
     thread: Option<(JoinHandle<()>, Arc<StopGuard>)>,
+    /// A child would wait for ever for the threads that it lacks, also with `node`.
+    _fork_guard: ForkGuard,
 }
 
 impl WriterQueue {
@@ -112,6 +114,7 @@ impl WriterQueue {
             return Err(Error::Invalid(text.into()).into());
         }
         connection.execute_script(CACHE_SIZE_PRAGMA, &[])?;
+        let fork_guard = ForkGuard::new()?;
         let (messages, receiver) = mpsc::channel();
         let counters = Arc::<Counters>::default();
         let arguments = (database.store().clone(), messages.clone(), counters.clone());
@@ -132,6 +135,7 @@ impl WriterQueue {
             capacity: Arc::new(Semaphore::new(MAX_JOB_COUNT)),
             counters,
             thread: Some((thread, stop_guard)),
+            _fork_guard: fork_guard,
         })
     }
 

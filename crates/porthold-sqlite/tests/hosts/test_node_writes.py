@@ -77,7 +77,7 @@ def read_outcomes(path):
 
 
 class ClusterTest(unittest.TestCase):
-    options = ()
+    options: tuple[str, ...] = ()
 
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
