@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use crossbeam_utils::CachePadded;
+
 pub(crate) use porthold_protocol::resp::MAX_OPERATIONS;
 
 /// The most slices in one `PAGE.READ`: 32 MiB of whole pages.
@@ -61,7 +63,8 @@ pub(crate) struct BufferBudget {
     private_bytes: usize,
     /// Connections that hold more than this cannot take the last quarter of `capacity_bytes`.
     large_bytes: usize,
-    used_bytes: AtomicUsize,
+    /// Every worker changes it, so it shares no cache line with what each request reads.
+    used_bytes: CachePadded<AtomicUsize>,
 }
 
 impl BufferBudget {
@@ -77,7 +80,7 @@ impl BufferBudget {
     }
 
     fn new(capacity_bytes: usize, private_bytes: usize, large_bytes: usize) -> Self {
-        Self { capacity_bytes, private_bytes, large_bytes, used_bytes: AtomicUsize::new(0) }
+        Self { capacity_bytes, private_bytes, large_bytes, used_bytes: CachePadded::default() }
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {

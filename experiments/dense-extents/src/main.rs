@@ -17,6 +17,8 @@ mod frames {
     pub struct FrameId(pub u32);
 }
 mod memory {
+    pub use porthold_cache::PrefaultedArray;
+
     pub fn prefetch_line<T>(_: *const T) {}
 }
 mod cache;

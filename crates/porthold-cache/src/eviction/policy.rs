@@ -14,7 +14,7 @@ use porthold_core::PageId;
 
 use crate::frames::{FREQUENCY_COUNT, FrameId, Usage};
 use crate::hash::{hash_page, hash_to_index};
-use crate::memory::prefetch_line;
+use crate::memory::{PrefaultedArray, prefetch_line};
 
 /// Ticks for each capacity's worth of insertions.
 const TICKS_PER_TURNOVER: usize = 64;
@@ -81,24 +81,39 @@ pub(crate) struct EvictionPolicy {
     /// By class, then by tick. No queue is empty.
     queues: [BTreeMap<i64, VecDeque<Entry>>; CLASS_COUNT],
     /// By frame, how many times it has been removed.
-    removal_counts: Vec<u32>,
+    removal_counts: PrefaultedArray<u32>,
+    /// Above the index of every frame that has been tracked.
+    frame_count: usize,
     obsolete_count: usize,
     cursor: Cursor,
     /// The fingerprint and frequency of recently evicted pages, direct-mapped.
-    ghosts: Vec<u32>,
+    ghosts: PrefaultedArray<u32>,
     tick: i64,
     tick_length: usize,
     insertions_in_tick: usize,
     pub(crate) weight: usize,
+    /// Whether [`Self::set_capacity`] commits the tables, in huge pages. Each miss accesses them at random.
+    pub(crate) preallocates: bool,
     pub(crate) copy_filter: Option<CopyFilter>,
 }
 
 impl EvictionPolicy {
     pub(crate) fn set_capacity(&mut self, frame_count: usize) {
         self.tick_length = frame_count / TICKS_PER_TURNOVER;
-        self.ghosts = vec![0; 2 * frame_count + 1];
-        // Growing it later would copy it under the cache's lock.
-        self.removal_counts.reserve(frame_count.saturating_sub(self.removal_counts.len()));
+        self.ghosts = self.create_table(2 * frame_count + 1);
+        if frame_count >= self.removal_counts.len() {
+            let mut counts = self.create_table(frame_count + 1);
+            counts[..self.frame_count].copy_from_slice(&self.removal_counts[..self.frame_count]);
+            self.removal_counts = counts;
+        }
+    }
+
+    fn create_table(&self, length: usize) -> PrefaultedArray<u32> {
+        let mut table = PrefaultedArray::new(length);
+        if self.preallocates {
+            table.commit_huge_pages();
+        }
+        table
     }
 
     /// Returns the tick that reads record.
@@ -151,9 +166,7 @@ impl EvictionPolicy {
 
     fn file_frame(&mut self, frame: FrameId, (class, tick): (usize, i64)) {
         let index = frame.0 as usize;
-        if index >= self.removal_counts.len() {
-            self.removal_counts.resize(index + 1, 0);
-        }
+        self.frame_count = self.frame_count.max(index + 1);
         self.queues[class]
             .entry(tick)
             .or_default()
@@ -171,7 +184,7 @@ impl EvictionPolicy {
         let removal_count = &mut self.removal_counts[frame.0 as usize];
         *removal_count = removal_count.wrapping_add(1);
         self.obsolete_count += 1;
-        if self.obsolete_count > self.removal_counts.len() / 4 {
+        if self.obsolete_count > self.frame_count / 4 {
             (0..COMPACTION_STEPS).for_each(|_| self.compact_entry());
         }
     }

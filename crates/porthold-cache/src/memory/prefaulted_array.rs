@@ -150,7 +150,7 @@ impl<T: Pod> PrefaultedArray<T> {
 
     /// As [`Self::commit_all`], in huge pages, so that a random access needs no walk of the page table.
     /// Call it before the array is used: the first touch of a huge page takes milliseconds.
-    pub(crate) fn commit_huge_pages(&mut self) {
+    pub fn commit_huge_pages(&mut self) {
         self.region.request_huge_pages();
         self.commit_all();
     }
@@ -166,6 +166,12 @@ impl<T: Pod> PrefaultedArray<T> {
         if self.random_write_count == self.prefaulter.length / BYTES_PER_RANDOM_WRITE {
             self.commit_all();
         }
+    }
+}
+
+impl<T: Pod> Default for PrefaultedArray<T> {
+    fn default() -> Self {
+        Self::new(0)
     }
 }
 

@@ -50,7 +50,14 @@ type Bucket = SmallVec<[(PageId, Tag); 1]>;
 pub(crate) struct LoadAddresses {
     buckets: usize,
     /// By slab and key.
-    entries: Vec<[AtomicUsize; ADDRESSES_PER_SLAB]>,
+    entries: Vec<[EntryAddresses; ADDRESSES_PER_SLAB]>,
+}
+
+#[derive(Default)]
+struct EntryAddresses {
+    entry: AtomicUsize,
+    /// Of the pointer to it in its slab.
+    slot: AtomicUsize,
 }
 
 impl LoadAddresses {
@@ -64,15 +71,16 @@ impl LoadAddresses {
     /// Starts loading what [`LoadTable::handle_reply`] reads for each of `tags`.
     #[inline]
     pub(crate) fn prefetch_loads(&self, tags: impl Iterator<Item = Tag> + Clone) {
-        tags.clone().for_each(|tag| prefetch_line(self.get_entry_address(tag)));
+        tags.clone().for_each(|tag| prefetch_line(self.get_entry_addresses(tag)));
         for tag in tags {
-            let address = self.get_entry_address(tag).load(Relaxed);
-            prefetch_value(std::ptr::without_provenance::<Entry>(address));
+            let EntryAddresses { entry, slot } = self.get_entry_addresses(tag);
+            prefetch_line(std::ptr::without_provenance::<u8>(slot.load(Relaxed)));
+            prefetch_value(std::ptr::without_provenance::<Entry>(entry.load(Relaxed)));
         }
     }
 
     #[inline]
-    fn get_entry_address(&self, tag: Tag) -> &AtomicUsize {
+    fn get_entry_addresses(&self, tag: Tag) -> &EntryAddresses {
         let (slab_index, key) = locate_entry(tag);
         &self.entries[slab_index][key % ADDRESSES_PER_SLAB]
     }
@@ -105,7 +113,8 @@ fn select_bucket(page: PageId) -> usize {
 impl LoadTable {
     pub(crate) fn new(shard_count: u32) -> Self {
         let buckets = vec![Bucket::new(); BUCKET_COUNT];
-        let entries = (0..SLAB_COUNT).map(|_| [const { AtomicUsize::new(0) }; _]).collect();
+        let entries =
+            (0..SLAB_COUNT).map(|_| std::array::from_fn(|_| EntryAddresses::default())).collect();
         let addresses = LoadAddresses { buckets: buckets.as_ptr().addr(), entries };
         Self {
             slabs: Default::default(),
@@ -203,8 +212,9 @@ impl LoadTable {
         self.limits.add_cost(entry.get_cost(), 1);
         let deadline = entry.load.get_copy_deadline();
         self.copy_deadlines.replace_deadline(tag, &mut entry.deadline_key, None, deadline);
-        self.addresses.get_entry_address(tag).store(std::ptr::from_ref(&*entry).addr(), Relaxed);
-        slot.insert(entry);
+        let addresses = self.addresses.get_entry_addresses(tag);
+        addresses.entry.store(std::ptr::from_ref(&*entry).addr(), Relaxed);
+        addresses.slot.store(std::ptr::from_ref(slot.insert(entry)).addr(), Relaxed);
         Ok(WaiterKey { tag, joined_index: None })
     }
 

@@ -150,6 +150,7 @@ impl FramePool {
             position: None,
             stale_generation: None,
         };
+        pool.policy.preallocates = config.preallocate;
         pool.set_capacity(capacity_bytes)?;
         if let Some(marker) = pool.saved_marker {
             pool.table().control.generation.set(get_next_generation(marker.generation));
