@@ -13,6 +13,7 @@ mod isolation;
 mod keepalive;
 mod listener;
 mod negotiation;
+mod polling;
 mod server;
 mod socket;
 mod stream;
@@ -36,6 +37,7 @@ pub use listener::{
     Accept, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
 };
 pub use negotiation::{OUTDATED_CONNECTIONS_METRIC, VersionMismatch};
+pub use polling::PollingTrigger;
 pub use server::require_write_access;
 pub use socket::Socket;
 pub use stream::{Stream, configure_socket, convert_unix_stream};

@@ -11,6 +11,8 @@ use porthold_core::{Error, Result, set_thread_cpus, unpin_thread};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::polling::run_polling;
+
 thread_local! {
     static WORKER_INDEX: Cell<usize> = const { Cell::new(0) };
 }
@@ -66,6 +68,9 @@ impl Workers {
                 WORKER_INDEX.set(index);
                 if let Some(Err(error)) = cpu.map(|cpu| set_thread_cpus(&[cpu])) {
                     tracing::warn!(%error, cpu, "cannot pin a worker thread");
+                }
+                if cpu.is_some() {
+                    runtime.spawn(run_polling());
                 }
                 runtime.block_on(stopped);
                 runtime.shutdown_background();

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt, TryFutureExt};
 use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_net::{
-    FramedConnection, FramedServiceId, Transport, Workers, describe_connection_error,
+    FramedConnection, FramedServiceId, PollingTrigger, Transport, Workers,
+    describe_connection_error,
 };
 use porthold_protocol::log_end::{IDLE_TIMEOUT, LogEndRequest};
 use porthold_routing::{Round, Rounds, run_with_timeout};
@@ -134,11 +135,13 @@ impl Target {
         let mut checks = interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let request = [self.request as u8];
+        let mut polling = PollingTrigger::default();
         loop {
             if let Some(round) = next_round.take() {
                 let send = connection.send(&request[..]).map_err(describe_connection_error);
                 run_with_timeout(REPLY_TIMEOUT, send).await?;
                 last_sent_at = Instant::now();
+                polling.record_message(last_sent_at.into_std());
                 unanswered_rounds.push_back((round, last_sent_at));
             }
             let has_capacity = unanswered_rounds.len() < MAX_ROUNDS_IN_FLIGHT;

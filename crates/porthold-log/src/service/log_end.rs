@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::stream::{FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, SinkExt, StreamExt};
 use porthold_client::RoundClient;
-use porthold_net::{FramedConnection, FramedService, FramedServiceId};
+use porthold_net::{FramedConnection, FramedService, FramedServiceId, PollingTrigger};
 use porthold_protocol::log_end::{IDLE_TIMEOUT, LogEndRequest, MAX_UNANSWERED_REQUESTS};
 use porthold_protocol::wire::{LogEnd, LogTerm};
 use prost::Message;
@@ -50,6 +50,7 @@ impl EndServer {
         let mut replies = FuturesOrdered::new();
         let mut idle_checks = interval_at(Instant::now() + IDLE_TIMEOUT, IDLE_TIMEOUT);
         let mut is_idle = true;
+        let mut polling = PollingTrigger::default();
         loop {
             tokio::select! {
                 biased;
@@ -64,6 +65,7 @@ impl EndServer {
                     let Some(request) = LogEndRequest::decode(&frame) else { return };
                     replies.push_back(self.answer_request(request));
                     is_idle = false;
+                    polling.record_message(Instant::now().into_std());
                 }
                 _ = idle_checks.tick() => {
                     if is_idle {

@@ -13,7 +13,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt};
 use porthold_core::{Error, Lsn, Result, Shard};
-use porthold_net::{DelayQueue, FramedConnection, LazyTimer, describe_connection_error};
+use porthold_net::{
+    DelayQueue, FramedConnection, LazyTimer, PollingTrigger, describe_connection_error,
+};
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
     HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVALS, KEEPALIVE_INTERVALS, Progress, ReadRequest,
@@ -64,6 +66,7 @@ pub(super) struct Session {
     unechoed: Option<(u32, Instant)>,
     batch_interval: Duration,
     timer: LazyTimer,
+    polling: PollingTrigger,
     sent_at: Instant,
     sent_progress: Option<Progress>,
     ticks: Interval,
@@ -112,6 +115,7 @@ impl Session {
             unechoed: None,
             batch_interval: Duration::ZERO,
             timer: LazyTimer::default(),
+            polling: PollingTrigger::default(),
             sent_at: Instant::now(),
             sent_progress: None,
             ticks: create_ticks(),
@@ -183,6 +187,7 @@ impl Session {
         (self.unechoed, self.batch_interval) =
             (Some((header.clock_micros, now)), header.batch_interval);
         self.unheard_ticks = 0;
+        self.polling.record_message(now.into_std());
         let progress = *self.shared.progress.borrow();
         while !frame.is_empty() {
             let (id, request) = ReadRequest::decode(&mut frame, now)?;
@@ -303,6 +308,7 @@ impl Session {
         end_frame(output, offset);
         self.shared.counters.add(Counter::Served, served_count);
         self.shared.counters.increment(Counter::Frames);
+        self.polling.record_message(now.into_std());
         (self.sent_at, self.sent_progress) = (now, progress);
         (self.unsent_ticks, self.is_heartbeat_due) = (0, false);
     }
