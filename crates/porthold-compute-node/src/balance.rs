@@ -28,7 +28,7 @@ pub(crate) struct Transfer {
 
 /// Measures the share of its time that the calling worker spends in any task, and its queue.
 pub(crate) struct LoadMeter {
-    measured_at: Instant,
+    pub(crate) measured_at: Instant,
     busy_duration: Duration,
 }
 

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Wake, Waker};
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Token};
 use parking_lot::Mutex;
 use slab::Slab;
+use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
@@ -21,6 +23,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::balance::{BALANCE_INTERVAL, LoadMeter, Transfer, plan_transfer};
 use crate::connection::{Connection, RECEIVE_BYTES, TURN_OUTPUT_BYTES};
 use crate::metrics::Counter;
+use crate::packing::Packer;
 use crate::port::{LoopState, PortState};
 use crate::queue_delay::RoundTimer;
 use crate::ring::{Operation, RING_ENTRIES, Ring};
@@ -82,15 +85,29 @@ impl Wake for ConnectionWaker {
     }
 }
 
-/// An epoll (or kqueue) instance that the Tokio runtime watches.
-pub(crate) struct Selector(AsyncFd<mio::Poll>);
+/// An epoll (or kqueue) instance that a Tokio runtime watches.
+pub(crate) struct Selector {
+    /// Declared before `poll`, so that it is deregistered before that closes.
+    readiness: AsyncFd<RawFd>,
+    poll: mio::Poll,
+}
 
 impl Selector {
-    #[expect(unsafe_code)]
     pub(crate) fn new() -> io::Result<Self> {
         let poll = mio::Poll::new()?;
-        // SAFETY: `poll` owns its descriptor until it is dropped, and is never replaced.
-        Ok(Self(unsafe { AsyncFd::register_with_interest(poll, tokio::io::Interest::READABLE) }?))
+        Ok(Self { readiness: Self::register_poll(&poll)?, poll })
+    }
+
+    #[expect(unsafe_code)]
+    fn register_poll(poll: &mio::Poll) -> io::Result<AsyncFd<RawFd>> {
+        // SAFETY: each caller keeps the result beside `poll`, which is dropped later and never replaced.
+        Ok(unsafe { AsyncFd::register_with_interest(poll.as_raw_fd(), Interest::READABLE) }?)
+    }
+
+    /// After an error, the old runtime continues to deliver the events.
+    fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        self.readiness = Self::register_poll(&self.poll)?;
+        Ok(())
     }
 }
 
@@ -121,11 +138,12 @@ struct EventLoop<'a> {
 /// Serves the sockets of `arrivals`. Once that closes, answers the running commands and returns.
 pub(crate) async fn run_event_loop(
     port: &PortState,
-    state: &LoopState,
+    loop_index: usize,
     selector: Selector,
     has_own_core: bool,
     mut arrivals: mpsc::Receiver<NewConnection>,
 ) {
+    let state = &port.loops[loop_index];
     let mut event_loop = EventLoop {
         port,
         state,
@@ -155,11 +173,24 @@ pub(crate) async fn run_event_loop(
     let mut delivery_timer = interval(DELIVERY_CHECK_INTERVAL);
     delivery_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut is_stopping, mut pass_count) = (false, 0);
+    let mut packer = Packer::new(port, loop_index, Instant::now());
+    let mut was_packed = false;
     std::future::poll_fn(|context| {
         pass_count = (pass_count + 1) % (RUN_QUEUE_PASSES + 1);
         if pass_count > 0 {
             context.waker().wake_by_ref();
             return Poll::Pending;
+        }
+        if was_packed != packer.is_packed() {
+            was_packed = !was_packed;
+            load_meter = LoadMeter::new();
+            balance_timer.reset();
+            if let Err(error) = event_loop.selector.move_to_current_runtime() {
+                tracing::warn!(%error, loop_index, "cannot move an event loop's selector");
+            }
+        }
+        if was_packed {
+            packer.check_overload(Instant::now());
         }
         while !is_stopping && let Poll::Ready(arrival) = arrivals.poll_recv(context) {
             match arrival {
@@ -179,6 +210,7 @@ pub(crate) async fn run_event_loop(
                 Ordering::Relaxed,
             );
             event_loop.transfer = plan_transfer(state, &port.loops);
+            packer.handle_interval(Instant::now());
         }
         event_loop.run_time_slice(context);
         if is_stopping {
@@ -211,7 +243,7 @@ impl EventLoop<'_> {
         }
         let can_sleep = self.round.is_empty()
             && self.spin_end.is_none_or(|spin_end| now >= spin_end)
-            && self.selector.0.poll_read_ready(context).is_pending();
+            && self.selector.readiness.poll_read_ready(context).is_pending();
         let mut ready = self.ready.lock();
         if can_sleep && ready.keys.is_empty() {
             ready.sleeper = Some(context.waker().clone());
@@ -226,8 +258,8 @@ impl EventLoop<'_> {
     fn start_round(&mut self, context: &mut Context<'_>) {
         std::mem::swap(&mut self.ready.lock().keys, &mut self.woken_keys);
         self.events.clear();
-        if let Poll::Ready(Ok(mut guard)) = self.selector.0.poll_read_ready_mut(context) {
-            let result = guard.get_inner_mut().poll(&mut self.events, Some(Duration::ZERO));
+        if let Poll::Ready(Ok(mut guard)) = self.selector.readiness.poll_read_ready(context) {
+            let result = self.selector.poll.poll(&mut self.events, Some(Duration::ZERO));
             // Tokio keeps any readiness that arrived after the guard was made.
             if result.is_ok() && self.events.iter().count() < EVENTS_PER_POLL {
                 guard.clear_ready();
@@ -348,7 +380,7 @@ impl EventLoop<'_> {
         let Ok(permit) = sender.try_reserve() else { return };
         let (mut socket, session) = self.connections.remove(key).into_parts();
         // A registration left behind would only cause harmless turns.
-        let _ = socket.deregister(self.selector.0.get_ref().registry());
+        let _ = socket.deregister(self.selector.poll.registry());
         self.port.loops[target_index].connection_count.fetch_add(1, Ordering::Relaxed);
         self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
         self.state.counters.increment(Counter::TransferredConnections);
@@ -357,7 +389,7 @@ impl EventLoop<'_> {
 
     fn add_connection(&mut self, (mut socket, session): NewConnection) {
         let key = self.connections.vacant_key();
-        if let Err(error) = socket.register(self.selector.0.get_ref().registry(), Token(key)) {
+        if let Err(error) = socket.register(self.selector.poll.registry(), Token(key)) {
             tracing::warn!(%error, "cannot register a client connection");
             self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
             return;

@@ -32,6 +32,7 @@ mod limits;
 mod local_readers;
 mod metrics;
 mod node;
+mod packing;
 #[cfg(test)]
 mod parser_tests;
 mod peers;

@@ -2,7 +2,7 @@
 
 use std::io::{self};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use porthold_compute::Compute;
@@ -20,6 +20,7 @@ use crate::health::{Health, HealthMonitor, watch_isolation};
 use crate::limits::{BufferBudget, Limits};
 use crate::local_readers::{PrimaryClient, ReaderSocket, accept_readers};
 use crate::metrics::LoopMetrics;
+use crate::packing::run_on_chosen_worker;
 use crate::peers::membership::Membership;
 use crate::slow_log::SlowLog;
 use crate::write_lock::LockService;
@@ -36,6 +37,8 @@ pub(crate) struct LoopState {
     pub(crate) connection_count: AtomicUsize,
     /// The recent load of the loop's thread.
     pub(crate) load_percent: AtomicUsize,
+    /// Whether the loop runs on the first worker instead of its own. Only the loop changes it.
+    pub(crate) is_packed: AtomicBool,
 }
 
 /// What the connections of one port share.
@@ -90,6 +93,11 @@ impl PortState {
             "port_connections",
             "Connections that the workers serve.",
             self.count_connections(),
+        );
+        registry.add_gauge(
+            "port_packed_loops",
+            "Event loops that run on the first worker, because the load is low.",
+            self.loops.iter().filter(|state| state.is_packed.load(Ordering::Relaxed)).count(),
         );
         registry.add_gauge(
             "port_shared_buffer_bytes",
@@ -188,12 +196,12 @@ impl ClientPort {
         let has_own_core = transport.workers().are_pinned();
         for (index, (runtime, arrivals)) in runtimes.iter().zip(receivers).enumerate() {
             let _context = runtime.enter();
-            let (state, selector) = (state.clone(), Selector::new()?);
-            // The loop yields after each time slice. Tokio's budget would make the commands that it
-            // polls after the first 128 return early and be polled again.
-            tasks.spawn(tokio::task::unconstrained(async move {
-                run_event_loop(&state, &state.loops[index], selector, has_own_core, arrivals).await;
-            }));
+            let selector = Selector::new()?;
+            let port = state.clone();
+            let event_loop =
+                async move { run_event_loop(&port, index, selector, has_own_core, arrivals).await };
+            let runtimes = runtimes.clone();
+            tasks.spawn(run_on_chosen_worker(Box::pin(event_loop), state.clone(), index, runtimes));
         }
         let mut endless_tasks = vec![
             tasks.spawn(watch_isolation(state.clone())),

@@ -1,6 +1,6 @@
 //! Connections that move from a busy worker to another.
 
-use crate::fixture::{Server, TEST_TIMEOUT, Value};
+use crate::fixture::{Server, TEST_TIMEOUT, Value, wait_until};
 
 #[tokio::test]
 async fn moved_connections_keep_their_identity_and_state() {
@@ -64,5 +64,35 @@ async fn a_primary_gives_no_new_connection_to_the_worker_of_its_sequencer() {
     tokio::select! {
         outcome = tokio::time::timeout(TEST_TIMEOUT, call_all) => outcome.unwrap(),
         () = wait_until_moved => {}
+    }
+}
+
+#[tokio::test]
+async fn an_idle_replica_packs_its_loops_and_a_burst_unpacks_them_with_their_running_reads() {
+    let server = Server::start_replica().await;
+    let requests = &server.pages.gates().requests;
+    requests.hold_all();
+    let mut clients = Vec::new();
+    let mut fetches = Vec::new();
+    for page in [1, 100] {
+        let mut client = server.connect().await;
+        client.send(&format!("TAG 1 PAGE.READ MIN 0 TIMEOUT 60000 {page} 0 1")).await;
+        fetches.push(requests.wait_for_held().await);
+        clients.push(client);
+    }
+    wait_until(|| server.get_metric("port_packed_loops") == 1).await;
+
+    server.workers.list_runtimes()[0].spawn(async {
+        loop {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            tokio::task::yield_now().await;
+        }
+    });
+    wait_until(|| server.get_metric("port_packed_loops") == 0).await;
+    for (mut client, fetch) in clients.into_iter().zip(fetches) {
+        fetch.release();
+        let Value::Array(mut pair) = client.receive().await else { panic!("the reply has no tag") };
+        assert_eq!(pair.remove(1).into_slice(), "\0");
+        assert_eq!(client.call("ECHO text").await.into_text(), "text");
     }
 }
