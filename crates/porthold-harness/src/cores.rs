@@ -28,11 +28,35 @@ pub fn reserve_cores(
     replica_cores: usize,
     load_thread_count: usize,
 ) -> Result<CorePlan> {
-    let plan = plan_cores(spec, list_process_cpus()?, replica_cores, load_thread_count);
+    let mut cpus = list_process_cpus()?;
+    // The first cores stay shared. A disk's interrupts can take a sixth of the core that gets them.
+    let interrupts = std::fs::read_to_string("/proc/interrupts").unwrap_or_default();
+    let interrupted_cpus = list_interrupted_cpus(&interrupts);
+    cpus.sort_by_key(|cpu| !interrupted_cpus.contains(cpu));
+    let plan = plan_cores(spec, cpus, replica_cores, load_thread_count);
     if !plan.shared_cpus.is_empty() {
         set_thread_cpus(&plan.shared_cpus)?;
     }
     Ok(plan)
+}
+
+/// Returns the CPUs that each have had over a quarter of the devices' interrupts, by `/proc/interrupts`.
+fn list_interrupted_cpus(interrupts: &str) -> Vec<usize> {
+    let mut lines = interrupts.lines();
+    let names = lines.next().unwrap_or_default().split_whitespace();
+    let cpus = Vec::from_iter(names.filter_map(|name| name.strip_prefix("CPU")?.parse().ok()));
+    let mut counts = vec![0; cpus.len()];
+    for (label, fields) in lines.filter_map(|line| line.split_once(':')) {
+        // The others are the timer's and the scheduler's.
+        if label.trim().parse::<u32>().is_ok() {
+            for (count, field) in counts.iter_mut().zip(fields.split_whitespace()) {
+                *count += field.parse::<u64>().unwrap_or(0);
+            }
+        }
+    }
+    let total_count: u64 = counts.iter().sum();
+    let interrupted = cpus.into_iter().zip(counts).filter(|(_, count)| 4 * count > total_count);
+    interrupted.map(|(cpu, _)| cpu).collect()
 }
 
 /// Gives each replica `replica_cores` of `cpus`. If enough remain, every other worker and load
@@ -104,6 +128,14 @@ mod tests {
         let plan = plan_cores(&mut spec, (0..32).collect(), 1, 4);
         assert_eq!(spec.cpu_sets[0], ("replica-*".into(), Vec::from_iter(18..32)));
         assert_eq!((spec.worker_cpu_sets.len(), plan.load_cpus.len()), (8, 4));
+    }
+
+    #[test]
+    fn finds_the_cpu_that_gets_the_interrupts_of_a_device() {
+        let interrupts = "   CPU0  CPU2  CPU3\n 35:  9  0  20  PCI-MSIX 0-edge net\n \
+                          36:  0  900  0  PCI-MSIX 1-edge disk\nLOC:  9999  0  0  Local timer\nERR: 0\n";
+        assert_eq!(list_interrupted_cpus(interrupts), [2]);
+        assert_eq!(list_interrupted_cpus(""), []);
     }
 
     #[test]
