@@ -11,9 +11,7 @@ use porthold_protocol::resp::{MAX_SMALL_REQUEST_BYTES, RequestParser};
 
 use crate::limits::Limits;
 use crate::queue_delay::{Backlog, RoundTimer};
-use crate::session::{
-    Admission, BUFFERS_EXHAUSTED, LOOK_AHEAD_BYTES, Scratch, Session, SessionState,
-};
+use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session, SessionState};
 use crate::socket::Socket;
 
 /// The most input that one turn executes, which bounds how long it delays other connections.
@@ -403,13 +401,15 @@ impl<'a> Connection<'a> {
     /// Offers buffered requests to the session, and returns whether it took any.
     fn execute_requests(&mut self, scratch: &mut Scratch) -> bool {
         let mut offset = 0;
-        let mut look_ahead_end = 0;
         while scratch.output.len() < TURN_OUTPUT_BYTES && offset <= RECEIVE_BYTES {
             let max_request_bytes = self.get_max_request_bytes();
             let input = &self.input.as_slice()[offset..];
-            if offset >= look_ahead_end {
-                self.session.look_ahead(input, scratch);
-                look_ahead_end = offset + LOOK_AHEAD_BYTES;
+            if self.is_established && self.parser.is_between_requests() {
+                let length = self.session.offer_packed_reads(input, max_request_bytes, scratch);
+                offset += length;
+                if length > 0 {
+                    continue;
+                }
             }
             let admission = match self.parser.parse_request(input, max_request_bytes) {
                 Ok(None) => {

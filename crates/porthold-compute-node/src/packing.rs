@@ -38,7 +38,13 @@ pub(crate) struct Packer<'a> {
 
 impl<'a> Packer<'a> {
     pub(crate) fn new(port: &'a PortState, loop_index: usize, now: Instant) -> Self {
-        Self { port, loop_index, started_at: now, pack_at: now + MIN_UNPACKED_TIME, overload_meter: None }
+        Self {
+            port,
+            loop_index,
+            started_at: now,
+            pack_at: now + MIN_UNPACKED_TIME,
+            overload_meter: None,
+        }
     }
 
     pub(crate) fn is_packed(&self) -> bool {
@@ -53,7 +59,8 @@ impl<'a> Packer<'a> {
             return self.unpack(now);
         }
         // The loops take turns, so that each sees the load that the last one has added.
-        let interval_number = (now - self.started_at).div_duration_f32(BALANCE_INTERVAL).round() as usize;
+        let interval_number =
+            (now - self.started_at).div_duration_f32(BALANCE_INTERVAL).round() as usize;
         let has_turn = interval_number / 2 % loops.len() == self.loop_index;
         let load_percent =
             loops[0].load_percent.load(Relaxed) + loops[self.loop_index].load_percent.load(Relaxed);
@@ -65,7 +72,9 @@ impl<'a> Packer<'a> {
     /// Runs before each time slice of a loop that is on the first worker.
     pub(crate) fn check_overload(&mut self, now: Instant) {
         let meter = self.overload_meter.get_or_insert_with(LoadMeter::new);
-        if now >= meter.measured_at + OVERLOAD_WINDOW && meter.take_load_percent(0.0) >= OVERLOAD_PERCENT {
+        if now >= meter.measured_at + OVERLOAD_WINDOW
+            && meter.take_load_percent(0.0) >= OVERLOAD_PERCENT
+        {
             self.unpack(now);
         }
     }
@@ -90,7 +99,9 @@ pub(crate) async fn run_on_chosen_worker(
         let run_until_move = async move {
             let poll_loop = poll_fn(|context| match event_loop.poll_unpin(context) {
                 Poll::Ready(()) => Poll::Ready(false),
-                _ if port.loops[loop_index].is_packed.load(Relaxed) != is_packed => Poll::Ready(true),
+                _ if port.loops[loop_index].is_packed.load(Relaxed) != is_packed => {
+                    Poll::Ready(true)
+                }
                 _ => Poll::Pending,
             });
             // The loop yields after each time slice. Tokio's budget would make the commands that it
@@ -98,7 +109,8 @@ pub(crate) async fn run_on_chosen_worker(
             tokio::task::unconstrained(poll_loop).await.then_some(event_loop)
         };
         let runtime = &runtimes[if is_packed { 0 } else { loop_index }];
-        let Ok(Some(moved_loop)) = AbortOnDropHandle::new(runtime.spawn(run_until_move)).await else {
+        let Ok(Some(moved_loop)) = AbortOnDropHandle::new(runtime.spawn(run_until_move)).await
+        else {
             return;
         };
         event_loop = moved_loop;

@@ -134,8 +134,9 @@ impl ReadRequest {
         Ok(())
     }
 
+    /// As [`Self::parse`], for the argument of `PACKED`.
     #[inline]
-    fn parse_packed(&mut self, argument: &[u8], page_count: u64) -> Result<()> {
+    pub(crate) fn parse_packed(&mut self, argument: &[u8], page_count: u64) -> Result<()> {
         let (read, slices) = PackedRead::decode_argument(argument)?;
         self.position = match read.position {
             PackedPosition::Latest => Position::Latest,

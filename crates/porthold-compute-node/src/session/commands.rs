@@ -31,15 +31,16 @@ const MULTI_REFUSAL: &str = "MULTI is not supported, and nothing was executed: T
     atomic by itself, so use a plain pipeline (in redis-py, transaction=False)";
 
 impl<'a> Session<'a> {
+    #[inline]
     pub(super) fn start_read(
         &mut self,
-        arguments: Arguments<'_>,
+        parse_request: impl FnOnce(&mut ReadRequest) -> Result<()>,
         is_pipelined: bool,
         scratch: &mut Scratch,
     ) -> Result<Admission> {
         self.state.handshake.require_access(Access::ReadOnly)?;
         let Scratch { output, read_request: request, read_data, .. } = scratch;
-        request.parse(arguments, self.port.compute.config().page_count)?;
+        parse_request(request)?;
         // An `AT` read usually continues a query, whose earlier steps a refusal would waste.
         if !matches!(request.position, Position::At(_)) {
             self.admit_new_work(request.timeout, QUERY_DELAY_FACTOR)?;

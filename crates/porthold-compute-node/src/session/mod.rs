@@ -16,8 +16,8 @@
 mod commands;
 mod latency;
 mod latest_reads;
-mod look_ahead;
 mod memory;
+mod packed_reads;
 mod redirects;
 
 use std::task::{Context, Poll};
@@ -35,9 +35,8 @@ use porthold_protocol::resp::{Arguments, RespBuffer};
 use self::commands::execute_read;
 use self::latency::{ImmediateReads, RequestStart};
 use self::latest_reads::LatestRead;
-pub(crate) use self::look_ahead::LOOK_AHEAD_BYTES;
-use self::look_ahead::LookAhead;
 use self::memory::{COMMAND_OVERHEAD_BYTES, SessionMemory};
+use self::packed_reads::PackedBatch;
 use self::redirects::RedirectState;
 use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
 use crate::commit_backlog::CommitBacklog;
@@ -62,7 +61,7 @@ pub(crate) struct Scratch {
     pub(crate) output: Vec<u8>,
     pub(crate) read_data: ReadData,
     read_request: ReadRequest,
-    look_ahead: LookAhead,
+    packed_batch: PackedBatch,
     /// The tagged requests that the current turn has taken.
     pub(crate) tagged_request_count: usize,
 }
@@ -213,14 +212,6 @@ impl<'a> Session<'a> {
         self.running_class == Class::Tagged
     }
 
-    /// Prepares for the requests in the first [`LOOK_AHEAD_BYTES`] of `input`.
-    #[inline]
-    pub(crate) fn look_ahead(&self, input: &[u8], scratch: &mut Scratch) {
-        if self.is_tagged() && self.is_authenticated() {
-            scratch.look_ahead.prefetch_reads(input, &self.port.compute);
-        }
-    }
-
     /// Records the `waiting_bytes` of input that a turn has left for the node to get to.
     #[inline]
     pub(crate) fn update_commit_backlog(&mut self, waiting_bytes: usize) {
@@ -324,15 +315,33 @@ impl<'a> Session<'a> {
             self.confirmation.take_if(|confirmation| confirmation.has_failed());
         }
         let result = match class {
-            Class::Read => self.start_read(arguments, is_pipelined, scratch),
+            Class::Read => {
+                let page_count = self.port.compute.config().page_count;
+                self.start_read(
+                    |request| request.parse(arguments, page_count),
+                    is_pipelined,
+                    scratch,
+                )
+            }
             Class::Commit => self.start_commit(arguments, request_bytes, scratch),
             _ => self.start_other(name, arguments, request_bytes, scratch),
         };
+        self.finish_offer(result, request_bytes, scratch)
+    }
+
+    /// Sends the error of the request that is being offered, and counts it unless it was deferred.
+    #[inline]
+    fn finish_offer(
+        &mut self,
+        result: Result<Admission>,
+        request_bytes: usize,
+        scratch: &mut Scratch,
+    ) -> Admission {
         let admission = result.unwrap_or_else(|error| {
             self.queue_error(error, &mut scratch.output);
             Admission::Accepted
         });
-        self.tag = None;
+        let tag = self.tag.take();
         if admission != Admission::Deferred {
             self.counters.increment(Counter::Commands);
             scratch.tagged_request_count += usize::from(tag.is_some());

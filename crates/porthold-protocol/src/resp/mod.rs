@@ -11,7 +11,8 @@ mod tagged;
 pub use encode::{Protocol, RespBuffer};
 pub use error::parse_error;
 pub use packed::{
-    PackedPosition, PackedRead, PackedReply, PackedSlice, ReadMode, encode_packed_reply,
+    PackedPosition, PackedRead, PackedReply, PackedSlice, ReadMode, TaggedPackedRead,
+    encode_packed_reply,
 };
 pub use reply::{Elements, Reply, parse_reply};
 pub use request::{Arguments, MAX_OPERATIONS, MAX_SMALL_REQUEST_BYTES, RequestParser};

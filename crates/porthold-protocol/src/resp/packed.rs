@@ -5,6 +5,7 @@ use porthold_core::{Error, Lsn, PageId, Result};
 
 use super::RespBuffer;
 
+const COMMAND_WORDS: &[u8] = b"$9\r\nPAGE.READ\r\n$6\r\nPACKED\r\n";
 const REQUEST_HEADER_BYTES: usize = 24;
 const REQUEST_SLICE_BYTES: usize = 16;
 const REPLY_HEADER_BYTES: usize = 12;
@@ -83,7 +84,7 @@ impl PackedRead {
             PackedPosition::Min(lsn) => (1, lsn),
             PackedPosition::At(lsn) => (2, lsn),
         };
-        output.extend_from_slice(b"$9\r\nPAGE.READ\r\n$6\r\nPACKED\r\n");
+        output.extend_from_slice(COMMAND_WORDS);
         output.put_header(b'$', (REQUEST_HEADER_BYTES + slices.len() * REQUEST_SLICE_BYTES) as u64);
         output.extend_from_slice(&(kind | (self.mode as u32) << 16).to_le_bytes());
         output.extend_from_slice(&self.timeout_ms.to_le_bytes());
@@ -138,6 +139,52 @@ impl PackedRead {
             length: read_u32(bytes, 12),
         });
         Ok((Self { position, mode, timeout_ms, token }, slices))
+    }
+}
+
+/// Where the parts of `TAG tag PAGE.READ PACKED argument` are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaggedPackedRead {
+    /// The tag, which is below 10^18.
+    pub tag: u64,
+    /// The length of the whole command.
+    pub command_bytes: usize,
+    argument_offset: usize,
+}
+
+/// Takes a number of 1 to `max_digits` digits and CRLF.
+#[inline(always)]
+fn split_number(rest: &mut &[u8], max_digits: usize) -> Option<u64> {
+    let mut number = 0;
+    let mut digit_count = 0;
+    for digit in rest.iter().take(max_digits).take_while(|byte| byte.is_ascii_digit()) {
+        number = number * 10 + u64::from(digit - b'0');
+        digit_count += 1;
+    }
+    *rest = rest[digit_count..].strip_prefix(b"\r\n")?;
+    (digit_count > 0).then_some(number)
+}
+
+impl TaggedPackedRead {
+    /// Returns the command at the start of `input`, if it is whole and in upper case. It is a shortcut:
+    /// [`RequestParser`](super::RequestParser) finds the same arguments, and takes all other input.
+    #[inline]
+    pub fn parse_command(input: &[u8]) -> Option<Self> {
+        let mut rest = input.strip_prefix(b"*5\r\n$3\r\nTAG\r\n$")?;
+        let tag_bytes = split_number(&mut rest, 2)? as usize;
+        let expected_length = rest.len().checked_sub(tag_bytes + 2)?;
+        let tag = split_number(&mut rest, 18).filter(|_| rest.len() == expected_length)?;
+        rest = rest.strip_prefix(COMMAND_WORDS)?.strip_prefix(b"$")?;
+        let argument_bytes = split_number(&mut rest, 6)? as usize;
+        let argument_offset = input.len() - rest.len();
+        let rest = rest.get(argument_bytes..)?.strip_prefix(b"\r\n")?;
+        Some(Self { tag, command_bytes: input.len() - rest.len(), argument_offset })
+    }
+
+    /// Returns the argument of `PACKED`, from the `input` that was parsed.
+    #[inline]
+    pub fn get_argument(self, input: &[u8]) -> &[u8] {
+        &input[self.argument_offset..self.command_bytes - 2]
     }
 }
 
@@ -242,6 +289,30 @@ mod tests {
             argument[2] = byte;
             let mode = PackedRead::decode_argument(&argument).ok().map(|(read, _)| read.mode);
             assert_eq!(mode, expected_mode);
+        }
+    }
+
+    #[test]
+    fn shortcut_accepts_only_what_the_general_parser_reads_alike() {
+        let words = b"*5\r\n$3\r\nTAG\r\n$2\r\n17\r\n$9\r\nPAGE.READ\r\n$6\r\nPACKED\r\n$40\r\n";
+        let command = [words, ARGUMENT, b"\r\n"].concat();
+        assert_eq!(TaggedPackedRead::parse_command(&command).map(|read| read.tag), Some(17));
+        for index in 0..command.len() {
+            assert_eq!(TaggedPackedRead::parse_command(&command[..index]), None);
+            for byte in 0..=u8::MAX {
+                let mut input = command.repeat(2);
+                input[index] = byte;
+                let Some(read) = TaggedPackedRead::parse_command(&input) else { continue };
+                let mut parser = crate::resp::RequestParser::default();
+                let (arguments, length) = parser.parse_request(&input, 1000).unwrap().unwrap();
+                let tag = format!("{:02}", read.tag);
+                let expected: [&[u8]; 5] =
+                    [b"TAG", tag.as_bytes(), b"PAGE.READ", b"PACKED", read.get_argument(&input)];
+                assert_eq!(
+                    (Vec::from_iter(arguments), length),
+                    (expected.into(), read.command_bytes)
+                );
+            }
         }
     }
 

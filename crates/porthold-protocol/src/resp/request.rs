@@ -111,6 +111,12 @@ impl RequestParser {
         Ok(Some((Arguments { request: input, spans: self.spans.iter() }, self.offset)))
     }
 
+    /// Returns whether the parser holds no part of a request.
+    #[inline]
+    pub fn is_between_requests(&self) -> bool {
+        self.offset == 0
+    }
+
     /// Prepares for the next request.
     #[inline]
     pub fn reset(&mut self) {
