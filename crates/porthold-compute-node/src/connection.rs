@@ -143,6 +143,13 @@ impl<'a> Connection<'a> {
         !std::mem::replace(&mut self.is_scheduled, true)
     }
 
+    /// Returns whether a turn could only send the replies of tagged reads that have missed.
+    pub(crate) fn has_only_miss_replies(&self) -> bool {
+        self.phase == Phase::Open
+            && self.session.has_only_loading_reads()
+            && !(self.may_have_request || self.socket.is_readable())
+    }
+
     /// Executes no further request, and closes once the running ones are answered.
     pub(crate) fn start_closing(&mut self) {
         if self.phase == Phase::Open {

@@ -45,6 +45,9 @@ const MAX_BATCHED_OUTPUT_BYTES: usize = 2 << 10;
 /// since a wake-up delays a step and its sender. See `journal/design/serving-path.md`.
 const MIN_SPIN_REQUESTS: usize = 16;
 const SPIN_TIME: Duration = Duration::from_micros(200);
+/// For how long a polling loop holds the replies of misses. They then share a packet with each other, or
+/// with the replies to the connection's next batch.
+const MISS_REPLY_HOLD: Duration = Duration::from_micros(300);
 const EVENTS_PER_POLL: usize = 256;
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
@@ -133,6 +136,9 @@ struct EventLoop<'a> {
     scratch: Scratch,
     /// `None` unless the loop has a core of its own.
     spin_end: Option<Instant>,
+    /// The woken connections whose turns wait until `hold_end`, unless they get input.
+    held_keys: Vec<usize>,
+    hold_end: Instant,
 }
 
 /// Serves the sockets of `arrivals`. Once that closes, answers the running commands and returns.
@@ -162,6 +168,8 @@ pub(crate) async fn run_event_loop(
         receive_buffer: vec![0; RECEIVE_BYTES],
         scratch: Scratch::default(),
         spin_end: has_own_core.then(Instant::now),
+        held_keys: Vec::new(),
+        hold_end: Instant::now(),
     };
     let stall_interval =
         (port.limits.stall_timeout / STALL_CHECK_COUNT).max(Duration::from_millis(1));
@@ -232,7 +240,7 @@ impl EventLoop<'_> {
         self.ready.lock().sleeper = None;
         if self.round.is_empty() {
             self.round_timer.start_round(now);
-            self.start_round(context);
+            self.start_round(context, now);
         }
         while !self.round.is_empty() && now < end {
             self.run_batch();
@@ -242,6 +250,7 @@ impl EventLoop<'_> {
             }
         }
         let can_sleep = self.round.is_empty()
+            && self.held_keys.is_empty()
             && self.spin_end.is_none_or(|spin_end| now >= spin_end)
             && self.selector.readiness.poll_read_ready(context).is_pending();
         let mut ready = self.ready.lock();
@@ -255,8 +264,9 @@ impl EventLoop<'_> {
 
     /// Schedules the connections that were woken or have socket events. Those of one incoming CPU
     /// are adjacent, so that a local client's thread is woken once for several replies.
-    fn start_round(&mut self, context: &mut Context<'_>) {
+    fn start_round(&mut self, context: &mut Context<'_>, now: Instant) {
         std::mem::swap(&mut self.ready.lock().keys, &mut self.woken_keys);
+        self.hold_miss_replies(now);
         self.events.clear();
         if let Poll::Ready(Ok(mut guard)) = self.selector.readiness.poll_read_ready(context) {
             let result = self.selector.poll.poll(&mut self.events, Some(Duration::ZERO));
@@ -281,6 +291,21 @@ impl EventLoop<'_> {
             }
         }
         self.round.make_contiguous().sort_unstable();
+    }
+
+    /// Moves keys from `woken_keys` to `held_keys` while the loop polls, and back once their time is up.
+    fn hold_miss_replies(&mut self, now: Instant) {
+        if self.held_keys.is_empty() {
+            self.hold_end = now + MISS_REPLY_HOLD;
+        }
+        if self.spin_end.is_some_and(|spin_end| now < spin_end.min(self.hold_end)) {
+            let can_wait = |key: &mut usize| {
+                self.connections.get(*key).is_some_and(Connection::has_only_miss_replies)
+            };
+            self.held_keys.extend(self.woken_keys.extract_if(.., can_wait));
+        } else {
+            self.woken_keys.append(&mut self.held_keys);
+        }
     }
 
     /// Runs the next turns of the round, step by step, so that each step's code stays in the CPU

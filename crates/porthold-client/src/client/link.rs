@@ -120,6 +120,8 @@ struct Link<'a> {
     max_socket_count: usize,
     opening_streams: Option<BoxFuture<'a, Vec<Stream>>>,
     pacer: Pacer,
+    /// The tags of the last batch are above the start of this, and at or below its end.
+    batch_tags: (u64, u64),
     tick: Pin<Box<Sleep>>,
     /// Follows the node's `next_expiry`, so that no call needs a timer of its own.
     expiry_timer: Pin<Box<Sleep>>,
@@ -167,6 +169,7 @@ impl<'a> Link<'a> {
             max_socket_count: handshake.worker_count.min(MAX_CONNECTIONS),
             opening_streams: None,
             pacer,
+            batch_tags: (0, 0),
             tick: Box::pin(sleep_until(now + TICK_INTERVAL)),
             expiry_timer: Box::pin(sleep_until(now)),
             heartbeat,
@@ -208,9 +211,16 @@ impl<'a> Link<'a> {
         let (mut result, mut has_input) = (Ok(()), false);
         for (index, socket) in self.sockets.iter_mut().enumerate() {
             let is_probed = socket.has_unanswered_probe();
+            let response_count = self.responses.len();
             let poll = socket.poll_input(context, &mut self.responses);
             if let Poll::Ready(socket_result) = poll {
-                self.rotation.record_input(index, now);
+                // Near saturation, the reply of an earlier miss must not release the next batch.
+                let has_only_old_replies = self.pacer.is_spinning
+                    && index == self.rotation.index
+                    && self.responses[response_count..].iter().all(|it| it.0 <= self.batch_tags.0);
+                if !has_only_old_replies {
+                    self.rotation.record_input(index, now);
+                }
                 if is_probed {
                     self.queued_at = now;
                 }
@@ -272,6 +282,7 @@ impl<'a> Link<'a> {
             return Ok(());
         };
         std::mem::swap(output, &mut node.batch);
+        self.batch_tags = (self.batch_tags.1, statistics.request_count);
         node.batch_request_count = 0;
         node.sent_request_count += request_count as u64;
         node.sent_batch_count += 1;
@@ -320,6 +331,7 @@ impl<'a> Link<'a> {
     /// Ends the wait of calls that another node should take, and sends heartbeats.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
         self.pacer.handle_tick();
+        self.rotation.has_long_turns = self.pacer.is_spinning;
         let mut guard = self.shared.state.lock();
         let is_deposed = guard.find_reachable_primary().is_some_and(|index| index != self.index);
         let State { nodes, endpoints, .. } = &mut *guard;

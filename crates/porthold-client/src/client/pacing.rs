@@ -16,7 +16,10 @@ const BUSY_TICK_REQUESTS: usize = 1000;
 /// A busy link whose batches have this mean size is waiting for its node, which is near saturation.
 const MIN_SPIN_BATCH_REQUESTS: usize = 16;
 /// How long after a write a spinning link stays awake.
-const SPIN_TIME: Duration = Duration::from_micros(500);
+const SPIN_TIME: Duration = Duration::from_millis(1);
+/// A spinning link holds a batch for this many times `max_batch_delay`. Its node takes longer than that
+/// to answer, and a second batch would only queue there.
+const SPINNING_DELAY_FACTOR: u32 = 4;
 
 pub(super) struct Pacer {
     max_batch_delay: Duration,
@@ -31,7 +34,7 @@ pub(super) struct Pacer {
     /// The batches sent since the last tick while replies were owed.
     tick_batch_count: usize,
     /// Whether the thread stays awake for the replies, which gives a local node a sixth more capacity.
-    is_spinning: bool,
+    pub is_spinning: bool,
 }
 
 impl Pacer {
@@ -71,7 +74,8 @@ impl Pacer {
         request_count: usize,
         now: Instant,
     ) -> Poll<()> {
-        let end = self.batch_sent_at + self.max_batch_delay;
+        let delay_factor = if self.is_spinning { SPINNING_DELAY_FACTOR } else { 1 };
+        let end = self.batch_sent_at + self.max_batch_delay * delay_factor;
         if !self.is_busy || request_count >= TARGET_BATCH_REQUESTS || now >= end {
             Poll::Ready(())
         } else if self.should_spin(now) {

@@ -118,7 +118,8 @@ impl<'a> Session<'a> {
     ) {
         let compute = &self.port.compute;
         let start = Some(self.describe_read(&request, started_at));
-        self.push_request(request.estimate_reply_bytes(), start, async move {
+        self.loading_read_count += 1;
+        self.push_running_command(request.estimate_reply_bytes(), start, true, async move {
             let data = match data.finish_read(read).await {
                 Err(error) if request.can_restart_after(&error, compute) => {
                     // Boxing the rare path keeps a read's future small.
@@ -327,9 +328,19 @@ impl<'a> Session<'a> {
         start: Option<RequestStart>,
         command: impl Future<Output = Result<Outcome>> + Send + 'a,
     ) {
+        self.push_running_command(bytes, start, false, command);
+    }
+
+    fn push_running_command(
+        &mut self,
+        bytes: usize,
+        start: Option<RequestStart>,
+        is_loading_read: bool,
+        command: impl Future<Output = Result<Outcome>> + Send + 'a,
+    ) {
         let (bytes, tag) = (bytes + COMMAND_OVERHEAD_BYTES, self.tag);
         self.memory.running_bytes += bytes;
-        let command = box_command(command, bytes, tag, start);
+        let command = box_command(command, bytes, tag, start, is_loading_read);
         match tag {
             Some(_) => self.tagged.push(command),
             None => self.ordered.push_back(command),

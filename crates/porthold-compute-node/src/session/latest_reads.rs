@@ -32,7 +32,14 @@ impl Session<'_> {
         let confirmation = async move {
             let snapshot = compute.snapshot(Position::Latest, deadline).await;
             let outcome = Outcome::LatestReads(reads, snapshot.map(|snapshot| snapshot.lsn()));
-            Completion { result: Ok(outcome), bytes, tag: None, start: None, waits: Vec::new() }
+            Completion {
+                result: Ok(outcome),
+                bytes,
+                tag: None,
+                start: None,
+                waits: Vec::new(),
+                is_loading_read: false,
+            }
         };
         self.tagged.push(confirmation.boxed());
     }

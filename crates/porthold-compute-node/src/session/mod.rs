@@ -105,6 +105,8 @@ struct Completion {
     /// Set for a read or a commit.
     start: Option<RequestStart>,
     waits: WaitList,
+    /// Whether it counts in `Session::loading_read_count`.
+    is_loading_read: bool,
 }
 
 /// Returns `command` as a running command that has reserved `bytes`.
@@ -113,8 +115,10 @@ fn box_command<'a>(
     bytes: usize,
     tag: Option<u64>,
     start: Option<RequestStart>,
+    is_loading_read: bool,
 ) -> BoxFuture<'a, Completion> {
-    let complete = move |(result, waits)| Completion { result, bytes, tag, start, waits };
+    let complete =
+        move |(result, waits)| Completion { result, bytes, tag, start, waits, is_loading_read };
     track_waits(command).map(complete).boxed()
 }
 
@@ -153,6 +157,8 @@ pub(crate) struct Session<'a> {
     /// The running commands. While `tagged` has any, `ordered` has at most a final error.
     ordered: FuturesOrdered<BoxFuture<'a, Completion>>,
     tagged: FuturesUnordered<BoxFuture<'a, Completion>>,
+    /// The running commands that wait only for pages.
+    loading_read_count: usize,
     running_class: Class,
     /// The tag of the request that is being offered.
     tag: Option<u64>,
@@ -177,6 +183,7 @@ impl<'a> Session<'a> {
             state,
             ordered: FuturesOrdered::new(),
             tagged: FuturesUnordered::new(),
+            loading_read_count: 0,
             running_class: Class::Other,
             tag: None,
             arrivals: [Arrival { time: Instant::now(), delay_seconds: 0.0 }; 2],
@@ -205,6 +212,11 @@ impl<'a> Session<'a> {
     /// Returns whether the client needs a new connection to reach the primary.
     pub(crate) fn must_reconnect(&self) -> bool {
         self.state.redirects == RedirectState::MustClose
+    }
+
+    /// Returns whether the running commands are all tagged reads that wait for pages.
+    pub(crate) fn has_only_loading_reads(&self) -> bool {
+        self.loading_read_count > 0 && self.loading_read_count == self.tagged.len()
     }
 
     /// Returns whether the last command that started had a tag.
@@ -413,7 +425,8 @@ impl<'a> Session<'a> {
         }
         let mut now = None;
         while let Poll::Ready(Some(completion)) = self.poll_next(context) {
-            let Completion { result, bytes, tag, start, waits } = completion;
+            let Completion { result, bytes, tag, start, waits, is_loading_read } = completion;
+            self.loading_read_count -= usize::from(is_loading_read);
             let has_failed = result.is_err();
             match result {
                 Ok(Outcome::Read(mut request, data))
@@ -426,7 +439,7 @@ impl<'a> Session<'a> {
                     request.repeat_lsn = Some(self.state.session_lsn);
                     self.counters.increment(Counter::RepeatedReads);
                     let read = execute_read(request, self.port, Deadline::now());
-                    self.ordered.push_front(box_command(read, bytes, tag, start));
+                    self.ordered.push_front(box_command(read, bytes, tag, start, false));
                     continue;
                 }
                 Ok(Outcome::Read(request, data)) => self.put_read(tag, &request, &data, output),
