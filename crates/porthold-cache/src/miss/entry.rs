@@ -1,5 +1,6 @@
 //! One load in progress, with its waiters and its share of the limits.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use porthold_core::Result;
@@ -25,6 +26,15 @@ pub(crate) const DETACH_FLAG: Tag = 1 << 31;
 
 /// Requests to send once the lock is released.
 pub(crate) type RequestList = SmallVec<[(Tag, Request); 8]>;
+
+const MAX_SPARE_ENTRIES: usize = 64;
+
+thread_local! {
+    /// The entries of this thread's last loads. They are still in the processor's cache, unlike the
+    /// blocks that the allocator would return.
+    #[expect(clippy::vec_box)]
+    static SPARE_ENTRIES: RefCell<Vec<Box<Entry>>> = const { RefCell::new(Vec::new()) };
+}
 
 pub(crate) struct Entry {
     pub(super) tag: Tag,
@@ -59,7 +69,7 @@ impl Entry {
         let LoadPlan { page, options, .. } = load.plan;
         let shard_index = context.services.pages.locate_shard(page) as usize;
         let wait = context.sources.find_images(page).estimate_wait(options.priority);
-        Box::new(Self {
+        let entry = Self {
             tag: 0,
             is_latency_sample: wait.is_zero(),
             load,
@@ -71,7 +81,23 @@ impl Entry {
             is_waiting: false,
             fetch_started_at: Some(now),
             wait_timer: WaitTimer::default(),
-        })
+        };
+        let Some(mut spare) = SPARE_ENTRIES.with_borrow_mut(Vec::pop) else {
+            return Box::new(entry);
+        };
+        *spare = entry;
+        spare
+    }
+
+    /// Keeps the memory of a finished load for one of this thread's next.
+    pub(crate) fn recycle(mut self: Box<Self>) {
+        self.waiters = Waiters::default();
+        self.load.plan.tail_records = Vec::new();
+        SPARE_ENTRIES.with_borrow_mut(|entries| {
+            if entries.len() < MAX_SPARE_ENTRIES {
+                entries.push(self);
+            }
+        });
     }
 
     /// Accounts for the plan of a load that has sent nothing, unless its records exceed `limits`.

@@ -202,13 +202,14 @@ fn finish_loads(cache: &CacheInner, loads: &mut [CompleteLoad]) {
         }
     }
     drop(guard);
-    for load in &*loads {
-        let Some(entry) = &load.entry else { continue };
+    for load in loads {
+        let Some(entry) = load.entry.take() else { continue };
         match &load.error {
             Some(error) => entry.waiters.deliver_result(Err(error)),
             None => entry.waiters.deliver_result(Ok(load.parts.get_image())),
         }
         context.metrics.record_load_waits(&entry.waiters.waits);
+        entry.recycle();
     }
 }
 
