@@ -34,6 +34,8 @@ use super::server::Shared;
 const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
 /// A frame of this size is sent without waiting for more. One of twice the size takes no further reply.
 const FULL_FRAME_BYTES: usize = 48 << 10;
+/// A frame with this many replies counts, as each frame of requests does, toward polling the connection.
+const MIN_POLLING_REPLIES: u64 = 4;
 /// The requests of one client that may wait for an LSN.
 const MAX_CLIENT_WAITERS: usize = 4096;
 /// With this many requests unanswered, more are refused. Waiters cannot fill it.
@@ -308,7 +310,9 @@ impl Session {
         end_frame(output, offset);
         self.shared.counters.add(Counter::Served, served_count);
         self.shared.counters.increment(Counter::Frames);
-        self.polling.record_message(now.into_std());
+        if served_count >= MIN_POLLING_REPLIES {
+            self.polling.record_message(now.into_std());
+        }
         (self.sent_at, self.sent_progress) = (now, progress);
         (self.unsent_ticks, self.is_heartbeat_due) = (0, false);
     }
