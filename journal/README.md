@@ -28,6 +28,8 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [miss-slab](design/miss-slab.md): Misses live in a slab instead of futures.
 - [miss-path-cost](design/miss-path-cost.md): Where the CPU time of a miss goes.
 - [page-node-placement](design/page-node-placement.md): A busy connection moves to a page node's least loaded worker.
+- [packing](design/packing.md): A lightly loaded replica runs its event loops on one worker.
+- [serving-path-packets](design/serving-path-packets.md): Fewer packets and wake-ups near saturation, and what still stands in the way.
 - [miss-path-batches](design/miss-path-batches.md): Fetches in batches, and less work under the one lock.
 - [miss-path-simplification](design/miss-path-simplification.md): Fewer layers between a miss and the page node.
 - [shared-fetch-priority](design/shared-fetch-priority.md): A miss keeps its priority and deadline while it shares a load.

@@ -3,7 +3,11 @@
 Usage: sweep.py PORTHOLD INTERFACE SECONDS RATE[,RATE...] [BENCH_ARGUMENT...]
 
 Each rate, in thousands of queries a second, lasts SECONDS. The first second of each is not counted. With `knobs.diff`
-applied, the variants in the environment's `K` rotate every 3 s, and each gets a line of its own.
+applied, the variants in the environment's `K` rotate every 3 s, and each gets a line of its own. With `LAG`
+in the environment, the page service is 2 GiB behind.
+
+A line has the offered and the served rate, the median p50, and the median and worst p99 of a second in ms. The
+replica's CPU time, fetches (f) and sent packets (pk) for each query follow, and then the stolen cores (st).
 """
 
 import json

@@ -10,4 +10,4 @@ a race decides. So both of a node's busy connections were often on one of its tw
 | Reads go to a queue that all workers share | Not built. Sending the replies is most of a fetch's cost, and that stays with the socket |
 | **A busy connection moves to the worker with the fewest requests** | Built. It moves with its queued replies, and only if that narrows the gap by a quarter of the load |
 
-[serving-path.md](serving-path.md) has the runs.
+It was not timed by itself. [serving-path-packets.md](serving-path-packets.md) has the runs that include it.

@@ -81,7 +81,9 @@ If so, a longer hold near saturation is the next thing to try. The other lead is
 I also lowered the number of load threads, believing that 250,000/s would start 13 and leave each page node one core. It starts 10, because pinned threads are a quarter fewer.
 I saw that only in these runs, and restored the old number. So the table's runs had one or two threads fewer than the default, and the first series suggests that this cost them up to 7%.
 
-## Moderate load: not solved
+[The next entry](serving-path-packets.md) follows these leads.
+
+## Moderate load
 
 Where nothing batches, each step costs the replica a wake-up, a receive and a send. At 15,000 queries/s on a busy Intel machine, 52% of its samples were in the kernel: 24 points in
 sends, 14 in `epoll_wait` and 11 in receives. The loop's own epoll instance was about 4 of those. So cheaper code cannot halve the cost, and only fewer packets and wake-ups can.
@@ -90,7 +92,7 @@ sends, 14 in `epoll_wait` and 11 in receives. The loop's own epoll instance was 
 |---|---|
 | Holding a batch behind an unanswered one at every rate | Not built. A batch of misses has no prompt reply, so a chain of dependent misses would wait 250 us at each step |
 | One worker instead of four, for six clients | 46 and 49 us a query against 67 and 67, for 0.06 ms more at p50 |
-| Packing light connections onto one worker | Not built. The row above bounds its gain at 30%, and a fleet on one machine has only two workers a replica. A busy multiplexed connection is never idle, so it could not be moved back in a burst |
+| Packing light connections onto one worker | [Built later](packing.md), by moving whole event loops. The row above bounds its gain at 30%, and a fleet on one machine has only two workers a replica. A busy multiplexed connection is never idle, so it could not be moved back in a burst |
 
 ## 9cab7178 against 0.4.0
 

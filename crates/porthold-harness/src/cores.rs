@@ -135,7 +135,7 @@ mod tests {
         let interrupts = "   CPU0  CPU2  CPU3\n 35:  9  0  20  PCI-MSIX 0-edge net\n \
                           36:  0  900  0  PCI-MSIX 1-edge disk\nLOC:  9999  0  0  Local timer\nERR: 0\n";
         assert_eq!(list_interrupted_cpus(interrupts), [2]);
-        assert_eq!(list_interrupted_cpus(""), []);
+        assert!(list_interrupted_cpus("").is_empty());
     }
 
     #[test]

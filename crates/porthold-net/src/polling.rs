@@ -1,7 +1,7 @@
 //! Keeps a worker with a core of its own awake while requests arrive in quick succession.
 //!
 //! Waking a sleeping thread delays the request, and on loopback costs its sender more than the packet.
-//! See `journal/design/serving-path.md`.
+//! See `journal/design/serving-path-packets.md`.
 
 use std::cell::Cell;
 use std::convert::Infallible;

@@ -1,0 +1,49 @@
+# Fewer packets and wake-ups near saturation
+
+After [the first round](serving-path.md), `client` held 185,000 queries/s and saturated at 214,000 to 218,000. Shared memory saturated at 404,000. The goals are 250,000 and 450,000.
+
+## Where the time went
+
+Zen 3, a80b5910, at saturation, in percent of the replica's four cores:
+
+| | `client` | Shared memory |
+|---|---|---|
+| Sending, with the receiver's half of loopback TCP | 22.8 | 4.4 to the page nodes |
+| Of that, waking the receiver | 7.1 | |
+| Receiving | 7.5 | 11.4 |
+| Spinning on the cache's lock | 3.0 | 11.2 |
+| The wire's CRC; the copy to the frame with its CRC | 2.7; 2.4 | 5.4; 5.5 |
+| **The disk's interrupts**, all on one worker | 4.3 | 4.1 |
+| Idle | 5.5 | 7.5 |
+
+A send cost about 11 us, so each 10,000 packets a second are 3% of the replica. The workers poll, so 3.8 busy cores do not show by themselves that the processor binds.
+
+## Each change
+
+[`sweep.py`](../../experiments/serving-path/sweep.py) and `knobs.diff` beside it rotate variants every 3 s within one overloaded run. A figure is a few seconds, and differences under 3% are noise.
+**Quiet** is a Zen 3 machine that ran nothing else, but lost 0.4 to 2 cores to its host. **Busy** is a Zen 4 machine full of builds, with the run under `chrt -f`.
+
+| Change | Gain by itself at saturation |
+|---|---|
+| Pinned page nodes and log nodes poll a busy connection | `client` 6%, shared memory 1% (busy) |
+| A polling client waits for the reply to its own batch, and not for any reply | None by itself (quiet) |
+| It also waits 600 us instead of 250, and keeps a connection for 64 batches instead of 16 | 0 and 11% in two quiet runs, and 11% (busy) |
+| It keeps a connection for 256 batches, and until that is four times as slow as the mean | 0.35 packets a query became 0.30, and the rate rose by 4 to 13% (busy) |
+| A polling node holds the replies of misses for 200 to 400 us | 3% (busy), and -7 to 5% (quiet). None through shared memory |
+| `bench` keeps the core with the disk's interrupts out of the replica's | The 4% above. It changes the measurement, and not the product |
+| Packed reads are parsed once, without the general parser | Parsing fell from 1.6% of the samples and its share of the look-ahead to 0.8% |
+| The ghosts and the removal counts are on huge pages | The ghost's prefetch fell from 22 to 10% of a batch's samples. A load that misses the TLB took 269 ns on base pages, and 33 on huge ones |
+| The frame's CRC runs in the copy loop | 0.4 us a fetch in an earlier prototype. Not timed again |
+| [Busy connections of a page node move apart](page-node-placement.md), a load's slot is prefetched, and its memory is reused | Not timed alone |
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Holding fetches for 200 to 300 us, so that they share packets | 2 to 11% slower. It arms a timer for each frame, and its sessions wait longer |
+| Attached readers poll instead of sleeping | No change |
+| The heap on huge pages | No change in a profile. Its pages stay in the TLB for a round trip |
+| Polling from batches of 4 instead of 16 | No change |
+| Eight load threads instead of eleven | A quarter fewer packets, but fewer queries, since each thread takes longer over its batch |
+
+I expected the longer hold alone to triple the batches. But 512 sessions on ten threads leave each thread about 30 that are not waiting for a fetch. Requests a write, with the commits, rose only from 11 to 18.
