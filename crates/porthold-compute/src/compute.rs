@@ -194,7 +194,9 @@ pub(crate) fn create_shared(
     }
     let mut ssd = None;
     if let Some(ssd_config) = &config.ssd {
-        let tier = SsdTier::open(ssd_config.clone(), log.clone())?;
+        let mut ssd_config = ssd_config.clone();
+        ssd_config.folds_patches = true;
+        let tier = SsdTier::open(ssd_config, log.clone())?;
         let tier = Arc::new(tier.with_other_sources(config.copy_sources.clone()));
         builder = builder.add_copy_source(tier.clone()).add_observer(tier.clone());
         ssd = Some(tier);

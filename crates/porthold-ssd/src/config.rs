@@ -20,6 +20,10 @@ pub struct SsdConfig {
     pub size_bytes: u64,
     /// The cache's page size.
     pub page_size: usize,
+    /// Whether the records are [patches](porthold_core::Patch), which a spill then folds. A compute sets it.
+    /// It is off because another [`Redo`](porthold_core::Redo) would misread a folded record. See
+    /// `journal/design/ssd-tier.md`.
+    pub folds_patches: bool,
     /// Bounds the records in memory. Older ones are spilled to the disk.
     pub record_memory_bytes: u64,
     /// Bounds the bytes written in any 24 hours.
@@ -42,6 +46,7 @@ impl SsdConfig {
             database,
             size_bytes,
             page_size: PAGE_SIZE,
+            folds_patches: false,
             record_memory_bytes: 256 << 20,
             daily_write_bytes: 4 << 40,
             max_queued_bytes: 16 << 20,

@@ -84,9 +84,9 @@ pub(crate) fn measure_chunk(record_bytes: usize) -> usize {
     (CHUNK_HEADER_BYTES + record_bytes).next_multiple_of(RECORD_UNIT_BYTES)
 }
 
-/// Appends the chunk of the slot at `position`, whose encoded records are the concatenation of `parts`.
-pub(crate) fn encode_chunk(record_id: u64, position: usize, parts: &[&[u8]], output: &mut Vec<u8>) {
-    let record_bytes: usize = parts.iter().map(|part| part.len()).sum();
+/// Appends the chunk of the slot at `position`, which has the encoded `records`.
+pub(crate) fn encode_chunk(record_id: u64, position: usize, records: &[u8], output: &mut Vec<u8>) {
+    let record_bytes = records.len();
     if record_bytes == 0 {
         return;
     }
@@ -95,9 +95,7 @@ pub(crate) fn encode_chunk(record_id: u64, position: usize, parts: &[&[u8]], out
     output.put_u16_le(record_bytes as u16);
     output.put_u16_le(position as u16);
     output.put_u64_le(record_id);
-    for part in parts {
-        output.extend_from_slice(part);
-    }
+    output.extend_from_slice(records);
     output.resize(start + measure_chunk(record_bytes), 0);
     write_checksum(&mut output[start..]);
 }

@@ -17,6 +17,7 @@ use crate::store::{Candidate, Store};
 pub fn fuzz_file_parsers(input: &[u8]) {
     let mut config = SsdConfig::new(PathBuf::new(), DatabaseId(0), 1 << 20);
     config.record_memory_bytes = 1000;
+    config.folds_patches = true;
     let layout = Layout::new(&config).expect("the size is valid");
     _ = decode_superblock(input, config.database, &layout);
 

@@ -41,6 +41,7 @@ pub(crate) fn start_ssd_tier(
     if counts_records {
         config.page_size = COUNTING_PAGE_SIZE;
     }
+    config.folds_patches = !counts_records;
     config.record_memory_bytes = context.choose(&[0, 700, 700, 2000, 2000, 1 << 20]);
     config.daily_write_bytes = context.choose(&[4 << 20, 1 << 40, 1 << 40, 1 << 40]);
     config.max_queued_bytes = context.choose(&[300, 1 << 20, 1 << 20]);

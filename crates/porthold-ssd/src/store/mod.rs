@@ -71,6 +71,7 @@ pub(crate) struct Store {
     record_ends: Box<[u16]>,
     page_count: usize,
     position: LogPosition,
+    folds_patches: bool,
     record_memory_bytes: usize,
     max_record_memory_bytes: usize,
     /// The segments that are not yet written in full, oldest first. Only the last can have free slots.
@@ -100,6 +101,7 @@ impl Store {
             record_ends: bytemuck::zeroed_slice_box(layout.count_slots()),
             page_count: 0,
             position: LogPosition::default(),
+            folds_patches: config.folds_patches,
             record_memory_bytes: 0,
             max_record_memory_bytes: config.record_memory_bytes as usize,
             staged_segments: VecDeque::new(),

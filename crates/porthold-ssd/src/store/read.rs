@@ -39,7 +39,7 @@ pub(crate) struct ReadPlan {
 pub(crate) struct DamagedCopy;
 
 impl ReadPlan {
-    /// Returns the copy, given the bytes of the two extents, or `None` if the image is too new.
+    /// Returns the copy, given the bytes of the two extents, or `None` if it is too new.
     pub fn build_copy(&self, slot: Bytes, chunk: &Bytes) -> Result<Option<PageCopy>, DamagedCopy> {
         let &Self { page, through_lsn, ids, .. } = self;
         let image = decode_slot(slot, ids.image_id, page).ok_or(DamagedCopy)?;
@@ -50,6 +50,10 @@ impl ReadPlan {
         if !chunk.is_empty() {
             let spilled = decode_chunk(chunk, ids.record_id, self.position).ok_or(DamagedCopy)?;
             decode_records(&chunk.slice_ref(spilled), &mut records).ok_or(DamagedCopy)?;
+            // It may fold changes on both sides of `through_lsn`.
+            if records.first().is_some_and(|record| record.lsn > through_lsn) {
+                return Ok(None);
+            }
         }
         decode_records(&self.newer_records, &mut records).ok_or(DamagedCopy)?;
         let after_lsn = image.page_lsn;

@@ -2,14 +2,15 @@
 //! the journal that the ring has not overwritten.
 //!
 //! A spill reads the area, merges the records in memory into it by slot, and writes it back. So a read needs
-//! one chunk, however often its page was spilled.
+//! one chunk, however often its page was spilled. The first record of a chunk may fold several changes.
 
 use bytes::Bytes;
+use porthold_core::{Lsn, Patch, PatchView};
 use rand::Rng;
 
 use super::{DiskWrite, Extent, Store};
 use crate::budget::WritePurpose;
-use crate::format::{decode_chunk, encode_chunk, measure_chunk};
+use crate::format::{decode_chunk, encode_chunk, encode_record, measure_chunk, split_record};
 use crate::journal::{BlockAddress, SegmentIds};
 use crate::layout::{BLOCK_BYTES, RECORD_UNIT_BYTES};
 use crate::metrics::Counter;
@@ -31,6 +32,23 @@ pub(crate) struct SpillPlan {
     pub old_area: Extent,
     segment_index: usize,
     ids: SegmentIds,
+}
+
+/// Replaces the encoded `records` with one that has their effect, unless one of them is not a patch.
+fn fold_records(records: &mut Vec<u8>, patch: &mut Patch) {
+    patch.clear();
+    let mut last_lsn: Option<Lsn> = None;
+    let mut rest = &records[..];
+    while !rest.is_empty() {
+        let Some((lsn, record)) = split_record(&mut rest) else { return };
+        let Ok(view) = PatchView::parse(record) else { return };
+        patch.fold(view);
+        last_lsn = Some(lsn);
+    }
+    if let Some(lsn) = last_lsn {
+        records.clear();
+        encode_record(lsn, patch.view().as_bytes(), records);
+    }
 }
 
 impl Store {
@@ -151,16 +169,22 @@ impl Store {
         let records = self.take_records(segment_index);
         let mut slots = self.list_spilled_records(plan, old_area);
         for (position, record) in records.list_records() {
-            if let Some(parts) = slots[position].as_mut() {
-                parts.push(record);
+            if let Some(slot_records) = slots[position].as_mut() {
+                slot_records.extend_from_slice(record);
+            }
+        }
+        if self.folds_patches {
+            let mut patch = Patch::default();
+            for slot_records in slots.iter_mut().flatten() {
+                fold_records(slot_records, &mut patch);
             }
         }
         let area_bytes = self.remove_longest_slots(segment_index, &mut slots);
 
         let record_id = self.random.random();
         let mut area = Vec::with_capacity(area_bytes);
-        for (position, parts) in slots.iter().enumerate() {
-            encode_chunk(record_id, position, parts.as_deref().unwrap_or_default(), &mut area);
+        for (position, records) in slots.iter().enumerate() {
+            encode_chunk(record_id, position, records.as_deref().unwrap_or_default(), &mut area);
             let slot = self.layout.join_slot(segment_index, position);
             self.record_ends[slot.get_index()] = (area.len() / RECORD_UNIT_BYTES) as u16;
         }
@@ -177,25 +201,21 @@ impl Store {
     }
 
     /// Returns the encoded records of each slot that has a page. It removes those whose chunk is damaged.
-    fn list_spilled_records<'a>(
-        &mut self,
-        plan: &SpillPlan,
-        old_area: &'a [u8],
-    ) -> Vec<Option<Vec<&'a [u8]>>> {
+    fn list_spilled_records(&mut self, plan: &SpillPlan, old_area: &[u8]) -> Vec<Option<Vec<u8>>> {
         let mut slots = vec![None; self.layout.segment_slot_count];
-        for (position, parts) in slots.iter_mut().enumerate() {
+        for (position, slot_records) in slots.iter_mut().enumerate() {
             let slot = self.layout.join_slot(plan.segment_index, position);
             if self.index.get_page(slot).is_none() {
                 continue;
             }
             let range = self.locate_chunk(slot);
             if range.is_empty() {
-                *parts = Some(Vec::new());
+                *slot_records = Some(Vec::new());
                 continue;
             }
             match old_area.get(range).and_then(|it| decode_chunk(it, plan.ids.record_id, position))
             {
-                Some(records) => *parts = Some(vec![records]),
+                Some(records) => *slot_records = Some(records.to_vec()),
                 None => {
                     self.counters.increment(Counter::FailedReads);
                     self.remove_slot(slot);
@@ -209,10 +229,9 @@ impl Store {
     fn remove_longest_slots(
         &mut self,
         segment_index: usize,
-        slots: &mut [Option<Vec<&[u8]>>],
+        slots: &mut [Option<Vec<u8>>],
     ) -> usize {
-        let count_bytes =
-            |parts: &Option<Vec<&[u8]>>| parts.iter().flatten().map(|it| it.len()).sum();
+        let count_bytes = |records: &Option<Vec<u8>>| records.as_ref().map_or(0, Vec::len);
         let mut lengths: Vec<(usize, usize)> = slots.iter().map(count_bytes).zip(0..).collect();
         lengths.sort_unstable();
         let mut area_bytes = 0;

@@ -131,3 +131,25 @@ async fn image_of_an_old_snapshot_that_is_loaded_right_after_a_wipe_is_not_taken
 
     assert_eq!(process.count_fetches([0]).await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn folds_spilled_overwrites_and_leaves_the_versions_between_them_to_the_page_service() {
+    let mut machine = Machine::new(16 << 20);
+    machine.config.record_memory_bytes = 64 << 10;
+    machine.config.folds_patches = true;
+    let mut process = machine.start_warm_process(0..100).await;
+    let mut lsns = Vec::new();
+
+    for value in 0..200 {
+        let bytes = [value; 64];
+        lsns.push(
+            machine.log.commit_writes(&Vec::from_iter((0..100).map(|page| (page, 0, &bytes[..])))),
+        );
+        process.replay_log();
+        wait_until_idle().await;
+    }
+
+    assert_eq!(process.count_fetches(0..100).await, 0);
+    assert_eq!(process.get_metric("ssd_rewritten_pages_total"), 0);
+    assert_eq!(process.count_fetches_with(0..100, lsns[100], Priority::Demand).await, 100);
+}

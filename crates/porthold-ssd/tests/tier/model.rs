@@ -61,6 +61,7 @@ async fn run_seed(seed: u64, totals: &mut BTreeMap<&str, u64>) {
     let mut lsns = vec![machine.log.end_lsn()];
     for _ in 0..8 {
         machine.config.record_memory_bytes = choose(random, &[0, 2000, 8000, 8000, 1 << 20]);
+        machine.config.folds_patches = random.random();
         machine.config.max_queued_bytes = choose(random, &[500, 1 << 20, 1 << 20]);
         machine.config.max_replay_bytes = choose(random, &[0, 1 << 30, 1 << 30]);
         machine.disk.set_faults(draw_faults(random));
