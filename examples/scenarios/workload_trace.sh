@@ -1,5 +1,5 @@
 #!/bin/sh
-# Writes NAME.csv beside this script, for the scenario NAME.toml: 25 s of Poisson arrivals.
+# Writes NAME.csv beside this script, for the scenario NAME.toml: 25 s of Poisson arrivals, or 45 s for ssd-steps.
 # SKEW is the exponent of the keys' power-law popularity, and must not be 1.
 set -eu
 case "${1:-}" in
@@ -35,7 +35,7 @@ function print_payment(session, payee) { print_row(session, "primary", "commit",
 BEGIN {
   srand(seed)
   print "time_us,session,node,op,pages"
-  for (time_us = 0; time_us < 25e6; time_us -= log(1 - rand() * 0.999999) * 1e6 / rate) {
+  for (time_us = 0; time_us < (name == "ssd-steps" ? 45e6 : 25e6); time_us -= log(1 - rand() * 0.999999) * 1e6 / rate) {
     session = draw_uniform(200000)
     if (name == "dependent-misses") {
       rate = 30000
@@ -68,7 +68,7 @@ BEGIN {
       else print_row(session, "primary", "commit", (first_page + draw_rank(1000)) " " (first_page + 1000 + draw_rank(1000)))
       if (rand() < 2000 / rate) print_row(200000 + session, "replica-0", "query", draw_rank(10000) ";" draw_popular_page())
     } else if (name == "scattered-steps" || name == "ssd-steps") {
-      rate = name == "ssd-steps" ? 34000 : 46000
+      rate = name == "ssd-steps" ? 32000 : 46000
       if (rand() < 30000 / rate) print_payment(session, draw_drifting_page())
       else {
         pages = draw_drifting_page()

@@ -125,9 +125,9 @@ impl JournalWriter {
     }
 
     /// Returns whether a segment that was listed at `address` should be listed again, because that block is
-    /// unreachable or the ring is halfway to overwriting it.
-    pub fn is_expiring(&self, address: BlockAddress) -> bool {
-        !self.is_within(address, self.capacity_bytes / 2)
+    /// unreachable, over `max_age_bytes` old, or the ring is halfway to overwriting it.
+    pub fn is_expiring(&self, address: BlockAddress, max_age_bytes: u64) -> bool {
+        !self.is_within(address, max_age_bytes.min(self.capacity_bytes / 2))
     }
 
     /// Returns whether the blocks from `address` lead to the open one, and will for some time.

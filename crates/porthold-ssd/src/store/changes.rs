@@ -9,7 +9,7 @@ use crate::journal::Entry;
 use crate::layout::{MAX_SEGMENT_SLOT_COUNT, SlotId};
 
 /// The lookups whose cache misses overlap.
-const CHUNK_LENGTH: usize = 32;
+const CHUNK_LENGTH: usize = 64;
 
 impl Store {
     /// Considers `candidates`, and moves to `position`. `changes` are in order, end at or below it, and
@@ -38,15 +38,28 @@ impl Store {
         }
     }
 
+    /// Each pass starts the loads that the next one needs.
     fn apply_chunk(&mut self, changes: &[Change<'_>]) {
         for page in changes.iter().filter_map(Change::page) {
             self.index.prefetch_bucket(page);
         }
-        for &change in changes {
+        for page in changes.iter().filter_map(Change::page) {
+            self.index.prefetch_slot(page);
+        }
+        let mut slots = [None; CHUNK_LENGTH];
+        for (slot, change) in slots.iter_mut().zip(changes) {
+            *slot = change.page().and_then(|page| self.index.find_slot(page));
+        }
+        for &slot in slots.iter().flatten() {
+            self.segments[self.layout.split_slot(slot).0].records.prefetch_end();
+        }
+        for (&change, slot) in changes.iter().zip(slots) {
             match change {
                 Change::Discard { range, .. } => self.remove_range(range),
-                Change::Page { lsn, page, record } => {
-                    if let Some(slot) = self.index.find_slot(page)
+                Change::Page { lsn, record, .. } => {
+                    // An earlier change of the chunk may have removed the page.
+                    if let Some(slot) = slot
+                        && self.index.get_page(slot).is_some()
                         && self.keep_record(slot, lsn, record)
                     {
                         self.journal.append_entry(Entry::Record { slot, lsn, record });

@@ -57,23 +57,30 @@ impl PageIndex {
         prefetch_line(&self.buckets[self.locate_home(hash_page(page))]);
     }
 
+    /// Starts loading the page id that a lookup of `page` compares first.
+    pub fn prefetch_slot(&self, page: PageId) {
+        if let Some((_, slot)) = self.list_matches(page).next() {
+            prefetch_line(&self.pages[slot.get_index()]);
+        }
+    }
+
     pub fn find_slot(&self, page: PageId) -> Option<SlotId> {
         self.find_bucket(page).map(|(_, slot)| slot)
     }
 
     fn find_bucket(&self, page: PageId) -> Option<(usize, SlotId)> {
+        self.list_matches(page).find(|&(_, slot)| self.get_page(slot) == Some(page))
+    }
+
+    /// Returns the index and the slot of each bucket in the run of `page` that has its hash bits.
+    #[inline]
+    fn list_matches(&self, page: PageId) -> impl Iterator<Item = (usize, SlotId)> {
         let hash = hash_page(page);
-        for index in self.list_buckets(self.locate_home(hash)) {
-            let bucket = self.buckets[index].load(Relaxed);
-            if bucket == EMPTY_BUCKET {
-                break;
-            }
-            let slot = self.decode_slot(bucket);
-            if (bucket ^ hash as u32) & !self.slot_mask == 0 && self.get_page(slot) == Some(page) {
-                return Some((index, slot));
-            }
-        }
-        None
+        (self.list_buckets(self.locate_home(hash)))
+            .map(|index| (index, self.buckets[index].load(Relaxed)))
+            .take_while(|&(_, bucket)| bucket != EMPTY_BUCKET)
+            .filter(move |&(_, bucket)| (bucket ^ hash as u32) & !self.slot_mask == 0)
+            .map(|(index, bucket)| (index, self.decode_slot(bucket)))
     }
 
     /// Neither `slot` nor `page` may be in the index, and `page` is below `u64::MAX`.

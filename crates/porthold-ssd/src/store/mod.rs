@@ -86,6 +86,8 @@ pub(crate) struct Store {
     /// Draws the ids, which must differ from those of every other process that has used the file.
     random: SmallRng,
     counters: Arc<Counters>,
+    /// While it is set, only spills that cannot wait are made.
+    pub is_catching_up: bool,
     pub journal: JournalWriter,
     pub budget: WriteBudget,
 }
@@ -112,6 +114,7 @@ impl Store {
             sweep: Sweep::default(),
             random,
             counters: Arc::default(),
+            is_catching_up: false,
             journal,
             budget: WriteBudget::new(config.daily_write_bytes, now),
         }

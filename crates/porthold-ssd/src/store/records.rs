@@ -1,6 +1,6 @@
 //! The records of one segment's pages that are still in memory.
 
-use porthold_core::Lsn;
+use porthold_core::{Lsn, prefetch_line_for_write};
 
 use crate::format::{RECORD_HEADER_BYTES, encode_record};
 
@@ -28,6 +28,14 @@ impl RecordBuffer {
 
     pub fn count_record_bytes(&self) -> usize {
         self.bytes.len()
+    }
+
+    /// Starts loading the cache lines that the next record is written to.
+    pub fn prefetch_end(&self) {
+        let end = self.bytes.as_ptr_range().end;
+        prefetch_line_for_write(end);
+        prefetch_line_for_write(end.wrapping_add(64));
+        prefetch_line_for_write(self.ends.as_ptr_range().end);
     }
 
     pub fn has_room(&self, record: &[u8]) -> bool {

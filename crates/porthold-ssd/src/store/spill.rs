@@ -17,6 +17,9 @@ use crate::metrics::Counter;
 
 /// The segments that one call visits, which bounds how long it delays reads.
 const MAX_VISIT_COUNT: usize = 1024;
+/// Listing a page takes 10 of these.
+const JOURNAL_BYTES_PER_PAGE: u64 = 48;
+const MIN_JOURNAL_BYTES: u64 = 32 << 20;
 
 /// A pass over the segments, which repeats for ever.
 #[derive(Default)]
@@ -118,6 +121,14 @@ impl Store {
         }
     }
 
+    /// Returns how much of the journal a restart may have to replay. A lower bound costs more spills.
+    fn get_max_journal_bytes(&self) -> u64 {
+        if self.is_catching_up {
+            return u64::MAX;
+        }
+        MIN_JOURNAL_BYTES.max(JOURNAL_BYTES_PER_PAGE * self.page_count as u64)
+    }
+
     fn visit_segment(&mut self, segment_index: usize) -> Option<SpillPlan> {
         let segment = &self.segments[segment_index];
         if segment.ids.sequence == 0 || self.spills.contains_key(&segment_index) {
@@ -125,8 +136,9 @@ impl Store {
         }
         let can_write =
             self.budget.allows_write(WritePurpose::Spill, self.layout.record_area_bytes);
-        let is_expiring =
-            can_write && segment.page_count > 0 && self.journal.is_expiring(segment.listed_at);
+        let is_expiring = can_write
+            && segment.page_count > 0
+            && self.journal.is_expiring(segment.listed_at, self.get_max_journal_bytes());
         let memory_bytes = segment.records.count_memory_bytes();
         // The sweep reaches most segments when they have twice the mean, and leaves the quiet ones.
         let mean_bytes =

@@ -22,7 +22,11 @@ pub(super) async fn follow_cache(context: Arc<Context>) {
                 shared.has_events.notified().await;
             }
             Step::Clear => context.lock_store().clear(),
-            Step::CatchUp { position, lineage } => catch_up(&context, position, &lineage).await,
+            Step::CatchUp { position, lineage } => {
+                context.lock_store().is_catching_up = true;
+                catch_up(&context, position, &lineage).await;
+                context.lock_store().is_catching_up = false;
+            }
             Step::Advance { candidates, changes, position } => {
                 {
                     let mut store = context.lock_store();
