@@ -49,13 +49,14 @@ macro_rules! create_callback {
 }
 
 pub(super) fn register_functions(connection: RawConnection) -> c_int {
-    let functions: [(&CStr, &[c_int], SqlFunction); 7] = [
+    let functions: [(&CStr, &[c_int], SqlFunction); 8] = [
         (c"porthold_token", &[0], create_callback!(get_token)),
         (c"porthold_wait", &[1, 2], create_callback!(wait_for_token)),
         (c"porthold_execute", &[-1], create_callback!(execute_script)),
         (c"porthold_explain", &[1], create_callback!(explain_script)),
         (c"porthold_import", &[1], create_callback!(import_database)),
         (c"porthold_export", &[1, 2], create_callback!(export_database)),
+        (c"porthold_metrics", &[0], create_callback!(format_metrics)),
         (c"porthold_last_error", &[0], return_last_error),
     ];
     for (name, argument_counts, function) in functions {
@@ -172,6 +173,15 @@ fn get_token(call: &Call<'_>) -> Result<Lsn> {
         snapshot_lsn = call.with_file(|file| file.session.get_snapshot_lsn());
     }
     Ok(snapshot_lsn.unwrap_or_else(|| call.get_visible_lsn()))
+}
+
+fn format_metrics(call: &Call<'_>) -> Result<String> {
+    let store = call.database.store();
+    if store.is_attached() {
+        let reason = "with node=, the metrics are at /metrics on that node's admin port";
+        return Err(VfsError::Refused(reason.into()).into());
+    }
+    Ok(store.compute().gather_metrics().encode_text())
 }
 
 fn wait_for_token(call: &Call<'_>) -> Result<Lsn> {

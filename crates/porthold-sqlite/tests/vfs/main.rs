@@ -7,6 +7,7 @@ mod files;
 mod fixture;
 mod group_commit;
 mod interrupts;
+mod metrics;
 mod prefetch;
 mod queue;
 mod refusals;
