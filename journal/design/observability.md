@@ -28,3 +28,20 @@ The registry is a value of one scrape, not a global, because a process may embed
 `benchmarks/diagnosis.sh` applies each fault to a benchmark run. The first rule for a small cache, a miss ratio over 25%, fired in every run: the payments workload
 misses that often at 512 MiB, and four times the size was estimated to miss as often. The rule now needs an estimated gain of 5 points, or a ratio over 75%.
 A starved replica's fetches look slow too (75 ms at p99), so its other durations are ignored.
+
+At a tenth of the main job's commit rate, on a busy machine, each of the five faults was named in the first frame, 3 to 5 s after it began or in a run that had it from the start.
+One run without a fault named slow fetches, at a mean of 19 ms for an injected 3 ms, while the machine was overloaded.
+
+## Cost
+
+Two builds cannot be told apart within 2% on a shared machine. So the new functions were made `#[inline(never)]`, and their share of a 6 s `perf record -e cpu-clock` was
+taken, with every `LocalKey::with` counted as theirs. It leaves out their clock readings: one for each batch of deferred replies, commit and append. One run each:
+
+| Process and load | Share | All clock readings, of any code |
+|---|---|---|
+| Replica, `payments` through the client library at 25,000 queries/s and 10,000 commits/s | 0.9% | 1.5% |
+| Its primary | 1.2% | 1.1% |
+| Replica, `redis-benchmark` hits, unpipelined | 0.7% | 1.5% |
+| The same, 64 to a pipeline | 0.4% | 10.5%; each `MIN` read checks its freshness |
+
+The effect on the highest query rate was not measured.

@@ -38,6 +38,27 @@ membership watcher has exited only with its next heartbeat. `finalize` now waits
 | A Cargo feature | Test code in three crates of the product |
 | A patch on a copy of the tree | Chosen. It also shows how to make such a change. It costs about a minute of CI, and must follow edits to the lines that it touches |
 
+## Measured
+
+At a sixth of the intended commit rate, on a 32-vCPU machine at a load average of 70 to 95, with release builds of c41a1cd8 and two replicas:
+
+```sh
+python3 tests/upgrade/rolling_upgrade.py target/release --commit-rate 5000 --query-rate 2500 --cache-size 512MiB \
+  --timeout 5s --warmup-seconds 20 --duration 60s [--baseline]
+```
+
+| Run | Changes took | Failed in the first load run | Its fetches |
+|---|---|---|---|
+| Baseline, three times | | 0 | 893,176, 885,769 and 910,944 |
+| The whole test, twice | 95 and 83 s | 0 | 986,706 and 1,014,285: +10% and +13% |
+| Without the spare replica and the last restarts | 62 s | 0 | 1,012,518: +13% |
+
+The aim was at most 10% more fetches, and **it is missed** when three restarts of every node fall within one minute. In the last run the replicas
+prewarmed or took over 185,000 pages, against 14,000 in the baseline, which exceeds the whole rise. Why a replica with a warm cache loads so much is not known yet.
+
+The last row's second load run, which began after the changes had ended, failed 40,651 of 399,454 queries and 8,765 commits. Its generator was 1.6 s late at p99, and no
+node logged an error, so the shared machine is the likely cause. The other runs failed nothing. The full rate has not been run.
+
 ## Limits
 
 - Nothing checks that a change of a message or a file raises the version. The test patches today's tree, and does not run the previous release's binary.
