@@ -3,4 +3,5 @@
 pub(crate) mod handover;
 pub(crate) mod membership;
 mod network;
+mod polling;
 pub(crate) mod reads;
