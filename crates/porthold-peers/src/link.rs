@@ -78,6 +78,12 @@ impl LinkContext {
         let cache = self.cache.get().and_then(Weak::upgrade);
         cache.map(|cache| cache.estimate_fetch(page, priority)).unwrap_or_default()
     }
+
+    fn compute_wait_limits(&self, page: PageId, priority: Priority) -> WaitLimits {
+        let estimate = self.estimate_fetch(page, priority);
+        let hedge_delay = self.hedge_delay.compute_delay(priority, estimate);
+        WaitLimits { hedge_delay, is_congested: estimate.is_congested }
+    }
 }
 
 /// The side of a link that any thread may use.
@@ -205,7 +211,6 @@ struct Driver<'a> {
     last_page: PageId,
     /// With the time at which it was made.
     fetch_estimate: Option<(FetchEstimate, Instant)>,
-    is_connected: bool,
     has_received_image: bool,
 }
 
@@ -232,7 +237,6 @@ impl<'a> Driver<'a> {
             last_read_at: now,
             last_page: PageId(0),
             fetch_estimate: None,
-            is_connected: false,
             has_received_image: false,
         }
     }
@@ -247,7 +251,6 @@ impl<'a> Driver<'a> {
             opening.as_mut().poll(context)
         });
         let mut connection = connection.await.map_err(|_| describe_silence())??;
-        self.is_connected = true;
         self.health.is_silent = false;
         poll_fn(|context| self.poll_connection(&mut *connection, context)).await
     }
@@ -346,17 +349,7 @@ impl<'a> Driver<'a> {
         // The reads of one priority have about the same limits.
         let mut limits = [None; 3];
         let expiry = self.queue.take_expired_reads(now, self.health.is_stuck, |request| {
-            let compute = || {
-                // A fleet that restarts opens its connections slowly, while its fetches are slow too. A read
-                // that waited for a connection as long as for a fetch would then take both times.
-                let mut estimate = FetchEstimate::default();
-                if self.is_connected {
-                    estimate = self.context.estimate_fetch(request.page, request.priority);
-                }
-                let hedge_delay =
-                    self.context.hedge_delay.compute_delay(request.priority, estimate);
-                WaitLimits { hedge_delay, is_congested: estimate.is_congested }
-            };
+            let compute = || self.context.compute_wait_limits(request.page, request.priority);
             *limits[request.priority as usize].get_or_insert_with(compute)
         });
         self.health.is_silent |= expiry.is_peer_silent;

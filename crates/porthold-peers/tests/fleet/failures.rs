@@ -195,15 +195,3 @@ async fn idle_connection_is_closed_and_opened_again_with_no_failure() {
     assert_eq!(reader.count_outcome("used"), 2);
     assert_eq!(reader.get_metric("peer_connection_failures_total"), 0);
 }
-
-#[tokio::test(start_paused = true)]
-async fn slow_connection_costs_the_minimum_hedge_delay_even_if_fetches_are_slow() {
-    const SLOW_FETCH_DELAY: Duration = Duration::from_millis(150);
-    let replicas = Fleet::new().start_replicas(2).await;
-    *replicas[0].view.has_slow_connections.lock() = true;
-    replicas[0].pages.gates().requests.set_delay(SLOW_FETCH_DELAY);
-
-    let durations = join_all([0, 1].map(|page| replicas[0].check_read(page))).await;
-
-    assert_eq!(durations, [SLOW_FETCH_DELAY, HEDGE_DELAY + SLOW_FETCH_DELAY]);
-}

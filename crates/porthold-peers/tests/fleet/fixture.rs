@@ -54,7 +54,6 @@ pub struct View {
     /// Whether the replica knows that it cannot reach the page service.
     pub is_cut_off: Mutex<bool>,
     pub is_backlogged: Mutex<bool>,
-    pub has_slow_connections: Mutex<bool>,
 }
 
 impl PeerNetwork for View {
@@ -79,9 +78,6 @@ impl PeerNetwork for View {
 
     fn connect_peer(&self, peer_index: usize) -> BoxFuture<'_, Result<Box<dyn PeerConnection>>> {
         Box::pin(async move {
-            if *self.has_slow_connections.lock() {
-                sleep(TIMEOUT).await;
-            }
             let port = self.ports.lock().get(&peer_index).and_then(Weak::upgrade);
             let port = port.ok_or_else(describe_closed)?;
             let (client_output, server_input) = open_channel(watch::Sender::default().subscribe());
