@@ -3,5 +3,4 @@
 pub(crate) mod handover;
 pub(crate) mod membership;
 mod network;
-mod polling;
 pub(crate) mod reads;

@@ -19,7 +19,6 @@ use porthold_server::NodeContext;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::membership::Membership;
-use super::polling::Poller;
 
 /// The most frames that one connection holds for their injected delay.
 const MAX_DELAYED_FRAMES: usize = 1024;
@@ -98,14 +97,13 @@ pub(super) struct FramedPeer {
     frames: FramedConnection,
     /// The received frames that wait for an injected delay.
     delayed_frames: Option<(DelayQueue<Bytes>, LazyTimer)>,
-    poller: Poller,
     _permit: OwnedSemaphorePermit,
 }
 
 impl FramedPeer {
     pub(super) fn new(mut frames: FramedConnection, permit: OwnedSemaphorePermit) -> Self {
         frames.codec_mut().max_body_bytes = MAX_FRAME_BYTES;
-        Self { frames, delayed_frames: None, poller: Poller::default(), _permit: permit }
+        Self { frames, delayed_frames: None, _permit: permit }
     }
 
     /// Holds each received frame of requests for `delay`.
@@ -126,25 +124,13 @@ fn receive_frame(frames: &mut FramedConnection, context: &mut Context<'_>) -> Po
 impl PeerConnection for FramedPeer {
     fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
         let Some((queue, timer)) = &mut self.delayed_frames else {
-            let frame = receive_frame(&mut self.frames, context);
-            if frame.is_ready() {
-                self.poller.record_frame();
-            } else {
-                self.poller.schedule_poll(context);
-            }
-            return frame;
+            return receive_frame(&mut self.frames, context);
         };
         while queue.len() < MAX_DELAYED_FRAMES
             && let Poll::Ready(frame) = receive_frame(&mut self.frames, context)?
         {
-            self.poller.record_frame();
             let header = PeerRequestHeader::decode(&mut &frame[..])?;
             queue.push_with_sender_clock(frame, Duration::from_micros(header.clock_micros));
-        }
-        if let Some(frame) = queue.pop_due(Instant::now()) {
-            return Poll::Ready(Ok(frame));
-        } else if self.poller.schedule_poll(context) {
-            return Poll::Pending;
         }
         let Some(due_at) = queue.get_next_due() else { return Poll::Pending };
         ready!(timer.poll_until(context, due_at))?;
