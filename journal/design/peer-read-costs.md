@@ -71,3 +71,9 @@ which costs a system call and an empty `epoll_wait`. The links now share one tim
 
 **The injected delay counted one wait twice.** The owner read a frame, and then held it for 300 us, so a read waited for a busy thread before the delay and again after it. Behind a real network it waits once.
 A frame now has its sender's clock. The owner takes the fastest frame so far to have been read as it arrived, and starts each delay at the frame's estimated arrival. This corrects the benchmark, and is no gain of the product.
+
+## Polling
+
+A worker that receives over 4,000 frames a second from its peers could poll for 300 us after each, and offer its core to other threads meanwhile. That removes the sleeps, the wake-ups that senders pay for, and the delay's timer,
+and uses the rest of each worker's core. Commit 3501b516 builds it, and 88340447 reverts it, because the only runs were on a machine that had 2 to 4 cores withheld and other load, where p99 was 225 ms without it and 227 with it.
+It is the most promising next step: compare 89f98d9c with 88340447 on an idle machine.
