@@ -3,7 +3,7 @@
 porthold_core::define_counters! {
     /// Pages that were requested from the SSD tier and are in its index.
     Reads => "ssd_reads_total",
-    /// Reads of the SSD tier that also needed spilled records.
+    /// Reads of the SSD tier that needed a second read, of spilled records.
     SpilledReads => "ssd_spilled_reads_total",
     /// Reads of the SSD tier that failed, or returned damaged or old bytes.
     FailedReads => "ssd_failed_reads_total",

@@ -78,17 +78,9 @@ impl Store {
             Some(bytes) => Extent::Buffered(bytes.clone()),
             None => Extent::Stored { offset, length },
         };
-        let range = self.locate_chunk(slot);
+        let chunk = self.locate_spilled_bytes(segment_index, self.locate_chunk(slot));
         self.counters.increment(Counter::Reads);
-        self.counters.add(Counter::SpilledReads, u64::from(!range.is_empty()));
-        let chunk = match self.spills.get(&segment_index) {
-            _ if range.is_empty() => Extent::Buffered(Bytes::new()),
-            Some(Some(area)) => Extent::Buffered(area.slice(range)),
-            _ => Extent::Stored {
-                offset: self.layout.locate_record_area(segment_index) + range.start as u64,
-                length: range.len(),
-            },
-        };
+        self.counters.add(Counter::SpilledReads, matches!(chunk, Extent::Stored { .. }).into());
         let segment = &self.segments[segment_index];
         let mut newer_records = Vec::new();
         for record in segment.records.list_slot_records(position) {

@@ -1,5 +1,6 @@
 //! The records of one segment's pages that are still in memory.
 
+use bytes::Bytes;
 use porthold_core::{Lsn, prefetch_line_for_write};
 
 use crate::format::{RECORD_HEADER_BYTES, encode_record};
@@ -15,6 +16,8 @@ pub(crate) struct RecordBuffer {
     bytes: Vec<u8>,
     /// For each record: its end in `bytes`, above the position of its slot. A read scans these.
     ends: Vec<u32>,
+    /// A copy of the record area, kept while memory is plentiful. It saves each read of a page a second one.
+    pub spilled_area: Option<Bytes>,
 }
 
 impl RecordBuffer {
@@ -23,7 +26,8 @@ impl RecordBuffer {
     }
 
     pub fn count_memory_bytes(&self) -> usize {
-        self.bytes.capacity() + self.ends.capacity() * size_of::<u32>()
+        let area_bytes = self.spilled_area.as_ref().map_or(0, Bytes::len);
+        area_bytes + self.bytes.capacity() + self.ends.capacity() * size_of::<u32>()
     }
 
     pub fn count_record_bytes(&self) -> usize {

@@ -4,6 +4,8 @@
 //! A spill reads the area, merges the records in memory into it by slot, and writes it back. So a read needs
 //! one chunk, however often its page was spilled. The first record of a chunk may fold several changes.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use porthold_core::{Lsn, Patch, PatchView};
 use rand::Rng;
@@ -154,15 +156,26 @@ impl Store {
             return None;
         }
         let last_slot = self.layout.join_slot(segment_index, self.layout.segment_slot_count - 1);
-        let old_area = match self.locate_chunk(last_slot).end {
-            0 => Extent::Buffered(Bytes::new()),
-            length => {
-                Extent::Stored { offset: self.layout.locate_record_area(segment_index), length }
-            }
-        };
+        let old_area =
+            self.locate_spilled_bytes(segment_index, 0..self.locate_chunk(last_slot).end);
         let plan = SpillPlan { old_area, segment_index, ids: segment.ids };
         self.spills.insert(segment_index, None);
         Some(plan)
+    }
+
+    /// Returns where `range` of a segment's record area can be read.
+    pub(super) fn locate_spilled_bytes(&self, segment_index: usize, range: Range<usize>) -> Extent {
+        if range.is_empty() {
+            return Extent::Buffered(Bytes::new());
+        }
+        let unwritten_area = self.spills.get(&segment_index).and_then(Option::as_ref);
+        match unwritten_area.or(self.segments[segment_index].records.spilled_area.as_ref()) {
+            Some(area) => Extent::Buffered(area.slice(range)),
+            None => Extent::Stored {
+                offset: self.layout.locate_record_area(segment_index) + range.start as u64,
+                length: range.len(),
+            },
+        }
     }
 
     /// Frees a segment's records in memory with no write, by removing their pages.
@@ -209,6 +222,10 @@ impl Store {
         self.counters.increment(Counter::Spills);
         let area = Bytes::from(area);
         self.spills.insert(segment_index, Some(area.clone()));
+        if self.record_memory_bytes + area.len() <= self.max_record_memory_bytes / 2 {
+            self.record_memory_bytes += area.len();
+            self.segments[segment_index].records.spilled_area = Some(area.clone());
+        }
         Some(DiskWrite { offset: self.layout.locate_record_area(segment_index), parts: vec![area] })
     }
 
