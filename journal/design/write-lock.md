@@ -51,6 +51,14 @@ still gave 108 to 114 us. Narrowing a waiter's affinity only while it sleeps gav
 A page that a scan has loaded leaves the hit path until its second read. So the first SQL runs, which warmed the cache with one scan, made a request to the node under the lock
 for two commits in three. The benchmark now scans twice.
 
+## Result, and what stands in the way
+
+At 36cbd405 on the quiet machine, 64 processes made 4,443 and 4,425 SQL commits/s, against a target of 10,000 and a local file's 1,718 and 1,504. That is a cycle of 225 us.
+With the fastest hold measured above, 108 us, a hand-over of no time at all would give 9,300. The second thread's gain by itself was measured only on the busy machine, with
+real-time priority and one run each: 7,524 against 6,766 commits/s in `write_lock_cycle`. `experiments/prototypes/write-lock-polling.diff` has the switches.
+
+From an empty cache they made 164 and 174. `BEGIN IMMEDIATE` takes the lock before any statement is known, so its fetches of 1 to 5 ms are made under the lock.
+
 ## Tests
 
 The simulation gives its checker each commit with a `Check` of what the holder read. Letting other commits run during a hold failed 10 of the first 163 seeds, and
