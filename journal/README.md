@@ -68,6 +68,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [peer-reads](design/peer-reads.md): A miss asks the page's owner, and owned pages outlive local copies.
 - [peer-hedging](design/peer-hedging.md): When a miss stops waiting for its owner, under overload, starvation and partitions.
 - [peer-read-costs](design/peer-read-costs.md): Where the time of a step that misses goes, and why its packets cannot be shared.
+- [ssd-tier](design/ssd-tier.md): Pages on a local SSD, whose records are spilled beside them, and which survive a reboot.
 - [handover](design/handover.md): The replicas' membership, and replacing them without cooling the fleet's cache.
 - [client-overload](design/client-overload.md): Many clients on a full link, and discovery without polling.
 - [client-port-runtime](design/client-port-runtime.md): The I/O model of the client port.
