@@ -1,12 +1,11 @@
 //! A writer's open socket, and the thread that shows the primary that the writer is running.
 
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use parking_lot::{Condvar, Mutex};
 use porthold_core::{LOCK_RESERVATION_TIMEOUT, Result};
 use porthold_protocol::frame::{FrameCodec, begin_frame, end_frame};
 use porthold_protocol::write_lock::{HEARTBEAT_INTERVAL, LockRequest, MAX_REPLY_BYTES};
@@ -37,7 +36,8 @@ pub(super) enum Activity {
 /// What the caller shares with the thread.
 struct Shared {
     socket: OwnedFd,
-    /// Held while a frame is sent.
+    /// Held while a frame is sent. A wait for a `parking_lot` mutex would lock a process-wide table,
+    /// which a forked child can inherit locked.
     state: Mutex<State>,
     stop: Condvar,
 }
@@ -73,12 +73,12 @@ impl Connection {
 
     /// Sets the activity, and returns the previous one. The thread makes an absent writer idle.
     pub fn replace_activity(&self, activity: Activity) -> Activity {
-        std::mem::replace(&mut self.shared.state.lock().activity, activity)
+        std::mem::replace(&mut self.shared.lock_state().activity, activity)
     }
 
     /// Starts the heartbeats of a writer that is not idle, unless they are running.
     pub fn start_heartbeats(&mut self) -> Result<()> {
-        if std::mem::replace(&mut self.shared.state.lock().is_thread_running, true) {
+        if std::mem::replace(&mut self.shared.lock_state().is_thread_running, true) {
             return Ok(());
         }
         self.join_thread();
@@ -98,7 +98,7 @@ impl Connection {
     /// Sends `request` by `deadline`. After an error the node never executes it, and the connection
     /// must be closed.
     pub fn send_request(&self, request: LockRequest<'_>, deadline: Instant) -> Result<()> {
-        let mut state = self.shared.state.lock();
+        let mut state = self.shared.lock_state();
         state.requested_at = Instant::now();
         self.shared.send_request(&mut state, request, deadline)
     }
@@ -130,7 +130,7 @@ impl Connection {
     /// Ends the connection, even if a forked child holds the socket open, and the thread.
     pub fn close(mut self) {
         let _ = shutdown(&self.shared.socket, Shutdown::Both);
-        self.shared.state.lock().is_closed = true;
+        self.shared.lock_state().is_closed = true;
         self.shared.stop.notify_one();
         self.join_thread();
     }
@@ -142,6 +142,10 @@ impl Connection {
 }
 
 impl Shared {
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn send_request(
         &self,
         state: &mut State,
@@ -168,7 +172,7 @@ impl Shared {
 
     /// Also gives up the position of an absent writer, to which the lock would stay granted.
     fn send_heartbeats(&self) {
-        let mut state = self.state.lock();
+        let mut state = self.lock_state();
         let mut heartbeat_at = Instant::now();
         while !state.is_closed {
             let now = Instant::now();
@@ -192,7 +196,8 @@ impl Shared {
                 let _ = shutdown(&self.socket, Shutdown::Write);
                 break;
             }
-            self.stop.wait_for(&mut state, LOCK_RESERVATION_TIMEOUT);
+            let result = self.stop.wait_timeout(state, LOCK_RESERVATION_TIMEOUT);
+            (state, _) = result.unwrap_or_else(PoisonError::into_inner);
         }
         state.is_thread_running = false;
     }

@@ -26,8 +26,9 @@ static INSTALLATION: OnceLock<Result<(), String>> = OnceLock::new();
 /// If SQLite is older than 3.39 or was built without extension support.
 pub fn register_vfs() -> Result<()> {
     static REGISTRATION: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
-    let _registration = REGISTRATION.lock();
+    // A later call takes no lock, which a forked child could inherit locked.
     if INSTALLATION.get().is_none() {
+        let _registration = REGISTRATION.lock();
         // SQLite hands its table only to entry points, so one connection is opened to run one.
         // SAFETY: `receive_table` has an entry point's signature.
         unsafe {
