@@ -14,7 +14,8 @@ The prefetch is shared, and each backend has a `PageLoader`.
 |---|---|---|
 | Lend SQLite a cached page, as an embedded compute does | No: it is copied into SQLite's own cache. An attached reader holds no pin, so the node may reuse the frame | |
 | The life of an attachment | The process's, with a pool of connected readers. A change of the cluster file's inode or time replaces it | One for each connection costs a handshake and new page tables for each request |
-| An open | Keeps its round trip to the log, so a request that opens a connection sees every acknowledged commit | A compute with a port takes no lease, and one would delay each failover by 0.8 s |
+| An open | Keeps its round trip to the log, so a request that opens a connection sees every acknowledged commit | A lease as long as an embedded primary's would delay each failover by 0.8 s |
+| `role=primary` through the primary node | Reads at `MIN` under a [lease of 50 ms](../bugs/sqlite/replaced-node-serves-stale-sql.md), and otherwise asks for `LATEST` | The role alone gave stale reads after a pause |
 | `role=primary` through a replica node | Each read asks for `LATEST` | With `MIN`, a failover would silently make one worker miss another's commit |
 | `fork` | The shared tables are behind one mutex that `pthread_atfork` holds across the call | Refusing the child, as for an embedded compute, rules out `gunicorn --preload` |
 | A prefetch's reply | One byte. The page arrives in shared memory. After a prefetched page has missed, as one does that has changed since the snapshot, replies are whole pages | Whole pages always: the unread replies of a query that stops early would stay in the node's shared buffers |

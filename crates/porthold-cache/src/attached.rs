@@ -26,6 +26,11 @@ fn read_boot_clock() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
+fn compute_expiry_ns(get_remaining_time: impl FnOnce() -> Duration) -> u64 {
+    let now_ns = read_boot_clock();
+    now_ns.saturating_add(u64::try_from(get_remaining_time().as_nanos()).unwrap_or(u64::MAX))
+}
+
 impl Cache {
     /// Returns the descriptors for [`AttachedCache::map`], or none unless the cache
     /// [allows readers](crate::CacheBuilder::allow_readers). Their holder can read every cached page.
@@ -40,10 +45,14 @@ impl Cache {
     /// Tells attached readers for how long the visible LSN counts as recent. `get_remaining_time` is
     /// called after the clock is read, so a pause can only shorten that time.
     pub fn publish_freshness(&self, get_remaining_time: impl FnOnce() -> Duration) {
-        let now_ns = read_boot_clock();
-        let remaining_ns = u64::try_from(get_remaining_time().as_nanos()).unwrap_or(u64::MAX);
         let control = &self.0.context.frames.control;
-        control.fresh_until_ns.store(now_ns.saturating_add(remaining_ns), Release);
+        control.fresh_until_ns.store(compute_expiry_ns(get_remaining_time), Release);
+    }
+
+    /// Like [`Self::publish_freshness`], for how long no other primary commits.
+    pub fn publish_lease(&self, get_remaining_time: impl FnOnce() -> Duration) {
+        let control = &self.0.context.frames.control;
+        control.lease_until_ns.store(compute_expiry_ns(get_remaining_time), Release);
     }
 
     /// Tells attached readers whether the owner publishes each commit before it is acknowledged.
@@ -146,10 +155,15 @@ impl AttachedCache {
             && read_boot_clock() < fresh_until_ns
     }
 
-    /// Returns the last value of [`Cache::publish_role`].
+    /// Returns whether a later [`Self::get_position`] includes every commit acknowledged so far, by
+    /// [`Cache::publish_role`] and [`Cache::publish_lease`].
     #[inline]
-    pub fn is_primary(&self) -> bool {
-        self.table.control.is_primary.load(Acquire) != 0 && !self.has_owner_exited()
+    pub fn has_lease(&self) -> bool {
+        let control = &self.table.control;
+        let lease_until_ns = control.lease_until_ns.load(Acquire);
+        control.is_primary.load(Acquire) != 0
+            && !self.has_owner_exited()
+            && read_boot_clock() < lease_until_ns
     }
 
     /// Returns whether no restore up to the last position that was read has dropped `token`.

@@ -72,6 +72,8 @@ impl Shared {
     async fn run_group(self: Arc<Self>, group: Arc<Group>) {
         group.is_closed.store(true, Ordering::SeqCst);
         self.feed.signal_demand();
+        // An attached reader asks for the log's end whenever it finds no lease.
+        self.request_node_lease();
         if let Ok(end_lsn) = self.confirm_end(group.deadline).await {
             group.end_lsn.set(end_lsn).expect("a group has one task");
             if end_lsn > self.cache.visible_lsn() {

@@ -1,14 +1,14 @@
-//! The read lease of an embedded primary, and its successors' wait for that lease to end.
+//! The read lease of a primary, and its successors' wait for that lease to end.
 //!
 //! A lease starts when a status request is sent, if the reply shows the compute as the active
 //! writer. So it ends within [`LEASE_DURATION`] of the next epoch's start, and before the log shows
-//! the writer as closed. A compute with a client port takes no lease, and delays no successor.
+//! the writer as closed. A compute with a client port takes a shorter one, for its attached readers.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use porthold_core::{Deadline, LogStatus, LogWriter, Result, encode_epoch};
+use porthold_core::{Deadline, LogStatus, LogWriter, Result, encode_epoch, lock_spinning};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Compute;
@@ -17,17 +17,22 @@ use crate::uptime::Expiry;
 
 /// How long a new primary waits if the one that it replaced may [have a lease](Compute::has_lease).
 pub const LEASE_DURATION: Duration = Duration::from_millis(800);
+/// The same for a compute with a client port. Each failover from a running node takes this much longer,
+/// and its attached readers wait for the log once in this time (journal/design/sqlite-node-backend.md).
+const NODE_LEASE_DURATION: Duration = Duration::from_millis(50);
 /// The holder's lease is this much shorter, for the clocks' resolution and their different rates.
 const CLOCK_MARGIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Lease {
     own_expiry: Expiry,
+    /// That of a compute with a client port.
+    node_expiry: Expiry,
     /// Bounds the leases of all epochs before that of the last status.
     earlier_expiry: Expiry,
 }
 
-fn can_take_lease(status: &LogStatus) -> bool {
+fn can_take_long_lease(status: &LogStatus) -> bool {
     status.epoch.0 > 0 && status.writer.as_ref().is_none_or(|writer| writer.address.is_none())
 }
 
@@ -67,10 +72,32 @@ impl Compute {
 }
 
 impl Shared {
+    /// Renews the attached readers' lease by `status`, which was requested at `requested_at`.
+    pub fn renew_node_lease(&self, status: &LogStatus, requested_at: Duration) {
+        if self.config.is_attachable
+            && status.is_writer_active
+            && lock_spinning(&self.inbox).find_epoch(None) == Some(status.epoch)
+        {
+            let expiry = &self.lease.node_expiry;
+            expiry.extend_to(requested_at + NODE_LEASE_DURATION - CLOCK_MARGIN);
+            self.cache.publish_lease(|| expiry.get_remaining_time(&self.uptime));
+        }
+    }
+
+    /// Asks the log for a new lease if that of the attached readers has ended.
+    pub fn request_node_lease(&self) {
+        if self.config.is_attachable
+            && self.is_primary.load(Ordering::Relaxed)
+            && self.lease.node_expiry.get_remaining_time(&self.uptime).is_zero()
+        {
+            self.monitor.request_round();
+        }
+    }
+
     /// Accounts for the writers that were replaced between two consecutive statuses.
     pub fn track_replaced_writers(&self, previous: &LogStatus, status: &LogStatus) {
         // Nothing is known of a writer that neither status shows.
-        if status.epoch.0 > previous.epoch.0 + u64::from(!can_take_lease(previous)) {
+        if status.epoch.0 > previous.epoch.0 + u64::from(!can_take_long_lease(previous)) {
             self.lease.earlier_expiry.extend_to(self.uptime.read() + LEASE_DURATION);
         }
     }
@@ -78,12 +105,15 @@ impl Shared {
     /// Returns how long a lease may remain once the writer of `replaced` is fenced.
     /// `may_have_returned` is whether it may have reconnected since that status showed it as closed.
     pub fn compute_lease_wait(&self, replaced: &LogStatus, may_have_returned: bool) -> Duration {
-        let is_open = may_have_returned || replaced.is_writer_active || replaced.is_writer_silent;
-        if is_open && can_take_lease(replaced) {
+        let is_open = replaced.epoch.0 > 0
+            && (may_have_returned || replaced.is_writer_active || replaced.is_writer_silent);
+        if is_open && can_take_long_lease(replaced) {
             LEASE_DURATION
         } else if is_open && !self.has_writer_appended(replaced) {
             // The replaced writer may itself have been waiting.
-            self.lease.earlier_expiry.get_remaining_time(&self.uptime)
+            self.lease.earlier_expiry.get_remaining_time(&self.uptime).max(NODE_LEASE_DURATION)
+        } else if is_open {
+            NODE_LEASE_DURATION
         } else {
             Duration::ZERO
         }

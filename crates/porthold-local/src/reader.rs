@@ -90,11 +90,11 @@ impl Reader {
         self.channel.view.has_live_cache()
     }
 
-    /// Returns whether the node acts as the primary, whose `Min` snapshots include its acknowledged
-    /// commits. One that is paused or cut off may have been replaced, for up to `max_staleness`.
+    /// Returns whether the next `Min` snapshot includes every commit acknowledged so far. On the
+    /// primary, a `Latest` snapshot makes that true for about 40 ms.
     #[inline]
-    pub fn is_node_primary(&self) -> bool {
-        self.channel.view.is_node_primary()
+    pub fn has_lease(&self) -> bool {
+        self.channel.view.has_lease()
     }
 
     /// Sets the time limit of each later request.

@@ -53,8 +53,8 @@ impl View {
     }
 
     #[inline]
-    pub fn is_node_primary(&self) -> bool {
-        self.cache.as_ref().is_some_and(AttachedCache::is_primary)
+    pub fn has_lease(&self) -> bool {
+        self.cache.as_ref().is_some_and(AttachedCache::has_lease)
     }
 
     pub fn position(&self) -> LogPosition {

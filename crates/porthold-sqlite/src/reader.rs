@@ -149,7 +149,7 @@ impl<'a> StoreReader<'a> {
         // A node can lose the role at any time, and its writers' reads must not start to lag then.
         if options.follows_primary
             && let Source::Attached(attached) = &mut self.source
-            && !attached.get_reader().is_node_primary()
+            && !attached.get_reader().has_lease()
         {
             return self.take_snapshot(Position::Latest, timeout);
         }

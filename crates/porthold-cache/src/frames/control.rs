@@ -61,6 +61,8 @@ pub(crate) struct ControlBlock {
     pub(super) undo: UndoControl,
     /// See [`Cache::publish_role`](crate::Cache::publish_role).
     pub(crate) is_primary: CacheAligned<AtomicU8>,
+    /// The reading of `CLOCK_BOOTTIME` before which no other primary commits.
+    pub(crate) lease_until_ns: CacheAligned<AtomicU64>,
 }
 
 // SAFETY: every field consists of atomic integers, and nothing reads the padding.

@@ -62,7 +62,7 @@ async fn second_successor_waits_for_the_lease_that_the_first_was_waiting_for() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn successor_does_not_wait_for_a_writer_that_has_closed_or_has_a_client_port() {
+async fn successor_skips_the_long_wait_for_a_writer_that_has_closed_or_has_a_client_port() {
     let cluster = Cluster::new();
     let primary = start_embedded_primary(&cluster).await;
     let (successor, started_at) = (cluster.start_replica().await, Instant::now());
@@ -112,4 +112,16 @@ async fn successor_waits_for_a_writer_that_reconnected_before_the_claim() {
     promotion.unwrap();
     successor.run_commit("first", &[create_write(1, 1)]).await.unwrap();
     assert!(!primary.has_lease());
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_waits_for_the_lease_of_a_running_node() {
+    let cluster = Cluster::new();
+    let _primary = cluster.start_primary().await;
+    let successor = cluster.start_replica().await;
+    let (wait, _) = tokio::join!(
+        measure_first_commit(&successor, Epoch(2)),
+        successor.promote(create_deadline())
+    );
+    assert!(wait >= Duration::from_millis(50), "wait={wait:?}");
 }
