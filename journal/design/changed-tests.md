@@ -444,3 +444,15 @@ The reviewer wrote none of them. The verdicts are from reading, except for the f
 | `asks_no_peer_when_peer_reads_is_off` expects no owner instead of waiting for three; the test of hot list chunks moves | As strict. Both fetch counts remain, and so do the four lengths |
 
 The reviewer's own edits only add cases, to `returning_commits_as_on_local_file.py` and `unobserved_transaction_loses_writes.py`.
+
+## Review of the SQLite test edits from `c48d2623` to `2c7e343f`
+
+The reviewer wrote none of them. The verdicts are from reading. No test was deleted.
+
+| Edit | Verdict |
+|---|---|
+| `commit_is_invisible_and_unacknowledged_until_durable` no longer expects `SQLITE_BUSY` during a commit | Obsolete: group commit passes the lock on. Both of its other assertions remain, and `waits_for_the_busy_timeout_and_keeps_it` expects that code while the lock is held |
+| In `next_write_builds_on_a_commit_whose_outcome_was_unknown`, the second write has `AND balance = 100`, and fails with `SQLITE_IOERR_WRITE` | As strict. It matches a row only if it ignores the pending commit, and the final total is still exact |
+| `scan_of_an_old_snapshot_fetches_pages_concurrently` holds fetches of any priority, turns readahead off, and waits for three instead of two | As strict. A page has at most two fetches, so two pages are in flight, and only SQLite's prefetch can have asked for them |
+| `prefetches_delay_point_queries.py` and `stopped_reader_gets_sigbus.py` move to `fixed/` | Stricter. Their limits are the same, and the second also requires a hit afterwards |
+| The fixtures and `differential.rs` export functions, and take a new option | No check changes |
