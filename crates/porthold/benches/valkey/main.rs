@@ -224,6 +224,8 @@ async fn main() -> Result<()> {
     set_thread_cpus(&Vec::from_iter(CLIENT_CORES.end..core_count))?;
     let commit_runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    // Dropping it here would panic, and so hide the error that ends the benchmark.
+    let commit_runtime = std::mem::ManuallyDrop::new(commit_runtime);
     let cluster_file = directory.path().join("cluster/cluster.toml");
     let client =
         commit_runtime.spawn(Client::open(cluster_file, ClientOptions::default())).await??;
@@ -259,6 +261,6 @@ async fn main() -> Result<()> {
     let commit_rate =
         commit_count.load(Ordering::Relaxed) as f64 / commits_started_at.elapsed().as_secs_f64();
     println!("beside {commit_rate:.0} successful commits/s");
-    commit_runtime.shutdown_background();
+    std::mem::ManuallyDrop::into_inner(commit_runtime).shutdown_background();
     Ok(running.stop().await?)
 }
