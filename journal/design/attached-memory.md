@@ -50,5 +50,6 @@ Each is the largest process of one run. With 4 kB pages, a process that touched 
 
 A hit inside the node now follows one more pointer to the control block. The function that `experiments/hit-path` times has 210 instructions, against 206 in 0.4.0.
 On an idle AMD machine, three alternating runs of 0178e50f gave 132, 116 and 121 ns for a single uniform hit, against 82, 98 and 74, and 8.9 ns against 7.7 on one page. Batched hits
-were equal. The cause is not shown. Besides the pointer, the three tests of the header became three branches where 0.4.0 has one. `miss-path` took 1,170 to 1,276 ns on one thread
+were equal. The cause is not shown. Besides the pointer, the three tests of the header became three branches where 0.4.0 has one. Storing each region's base address, and loading only the page's LSN, brought one page from 10.1 to 12.2 ns back to 6.6 to 8.6, against 6.2 to 8.7 for 0.4.0, in four alternating runs on a busy machine.
+A uniform hit still took 178 to 258 ns there, against 212 to 289 before and 124 to 209 for 0.4.0. `miss-path` took 1,170 to 1,276 ns on one thread
 against 1,264 to 1,315, and 2,592 to 3,018 on four against 2,658 to 3,696.

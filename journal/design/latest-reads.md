@@ -89,3 +89,6 @@ The replica has a third of its time left. What remains to try is a request that 
 
 After these runs the leader was changed to ask one follower, and the other only after 1 ms. In the main job a log node has one worker, which appends keep busy. In one pair of overloaded runs on a busy machine,
 that worker took 0.37 core instead of 0.46 on the leader, and 0.19 to 0.22 instead of 0.24 to 0.27 on the followers, at about 112,000 queries/s. The gain in latency was not measured.
+
+Pinned workers now [poll between rounds](serving-path-packets.md). In that comparison only the replica is pinned. Three runs of 08cc4ff1 on a busy Zen 4 machine, under `chrt -r`, had 924 to 1,079 untagged and 845 to 1,065 tagged, against
+508 to 696 for Valkey. Valkey is much slower there than on the quiet machine, so this does not replace the table.

@@ -47,3 +47,15 @@ A send cost about 11 us, so each 10,000 packets a second are 3% of the replica. 
 | Eight load threads instead of eleven | A quarter fewer packets, but fewer queries, since each thread takes longer over its batch |
 
 I expected the longer hold alone to triple the batches. But 512 sessions on ten threads leave each thread about 30 that are not waiting for a fetch. Requests a write, with the commits, rose only from 11 to 18.
+
+## What stands in the way
+
+- **Through shared memory, the cache's lock.** Its holders take about 15% of the replica, so it is held 60% of the time. A queueing model of four threads reproduces the 11% of spinning. In it, a second lock
+  for the loads gains 2% if the two nest, and 6% if they do not, which needs a new proof for a replaced history. A quarter less work under the lock gains 8%. No instruction there has over 3% of its samples any more.
+- **Through `client`, loopback packets.** At 221,000 queries/s the replica still sent 80,000 a second, which took a fifth of its time. Ten threads whose steps take 300 us send 33,000 batches a second whatever the rate,
+  so only fewer and faster client threads would send fewer.
+- **Every page is passed over three times:** the kernel's copy, the wire's CRC, and the copy to the frame. Those are 17% through shared memory. Checking the wire's CRC in the last would save 5%, but the cache
+  would learn of a damaged reply only after the dispatcher had accepted it.
+
+The one run of shared memory that served 110,000 queries/s on 1.3 cores did not recur on a quiet machine. On a busy one, runs served 135,000 on 1.2 to 1.3 cores. There the page nodes lacked cores, and fetches took up to 17 ms,
+so the 512 sessions bounded the rate. That fits the symptom, but does not prove its cause.

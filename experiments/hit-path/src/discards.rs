@@ -1,6 +1,5 @@
 //! Replay of many large discards, beside a thread that measures its waits for the cache's lock.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
