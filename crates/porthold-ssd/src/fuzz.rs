@@ -99,6 +99,7 @@ mod tests {
                 },
                 1 => Entry::Insert { slot, page: PageId(random.random_range(0..16)) },
                 2 => Entry::Remove { slot },
+                3 => Entry::Resume { start_offset: random.random_range(0..1 << 14) },
                 _ => Entry::Record { slot, lsn: Lsn(random.random()), record: &record },
             };
             entry.encode(&mut entries);

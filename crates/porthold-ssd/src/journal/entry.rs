@@ -10,6 +10,7 @@ const SEGMENT: u8 = 1;
 const INSERT: u8 = 2;
 const RECORD: u8 = 3;
 const REMOVE: u8 = 4;
+const RESUME: u8 = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SegmentIds {
@@ -63,6 +64,11 @@ pub(crate) enum Entry<'a> {
     Remove {
         slot: SlotId,
     },
+    /// The later entries are of a process that replayed the blocks from `start_offset`. They lack the changes
+    /// of the segments that were last listed before that. Its index is 0.
+    Resume {
+        start_offset: u64,
+    },
 }
 
 impl<'a> Entry<'a> {
@@ -73,6 +79,7 @@ impl<'a> Entry<'a> {
             Self::Insert { slot, .. } => (INSERT, slot.0),
             Self::Record { slot, .. } => (RECORD, slot.0),
             Self::Remove { slot } => (REMOVE, slot.0),
+            Self::Resume { .. } => (RESUME, 0),
         };
         output.push(kind);
         output.extend_from_slice(&index.to_le_bytes());
@@ -86,6 +93,7 @@ impl<'a> Entry<'a> {
             Self::Insert { page, .. } => output.put_u64_le(page.0),
             Self::Record { lsn, record, .. } => encode_record(lsn, record, output),
             Self::Remove { .. } => {}
+            Self::Resume { start_offset } => output.put_u64_le(start_offset),
         }
     }
 
@@ -110,6 +118,7 @@ impl<'a> Entry<'a> {
             }
             RECORD => split_record(rest).map(|(lsn, record)| Self::Record { slot, lsn, record }),
             REMOVE => Some(Self::Remove { slot }),
+            RESUME => Some(Self::Resume { start_offset: rest.try_get_u64_le().ok()? }),
             _ => None,
         }
     }

@@ -2,8 +2,9 @@
 //!
 //! Each block names the one before it, and ends at a log position. A segment's state is its last
 //! [`Entry::Segment`] and the entries after that, and entries of a segment that was not yet listed are
-//! ignored. So *any* run of linked blocks gives an exact store at the position of its last one, and a lost or
-//! damaged block costs only pages. The superblock names the block that the run starts with.
+//! ignored. [`Entry::Resume`] drops the segments that a restarted process did not know. So *any* run of linked
+//! blocks gives an exact store at the position of its last one, and a lost or damaged block costs only pages.
+//! The superblock names the block that the run starts with.
 
 mod block;
 mod entry;

@@ -60,6 +60,7 @@ impl JournalWriter {
     pub fn resume_chain(&mut self, chain_start: BlockAddress, address: BlockAddress) {
         self.chain_start = chain_start;
         self.address = address;
+        self.append_entry(Entry::Resume { start_offset: chain_start.offset });
     }
 
     #[inline]

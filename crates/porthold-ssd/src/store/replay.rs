@@ -54,8 +54,24 @@ impl Store {
                     self.unlink_slot(slot);
                 }
             }
+            Entry::Resume { start_offset } => self.forget_segments_before(start_offset),
         }
         Some(())
+    }
+
+    /// Makes the segments that were last listed before `start_offset` unused.
+    fn forget_segments_before(&mut self, start_offset: u64) {
+        for segment_index in 0..self.segments.len() {
+            let segment = &self.segments[segment_index];
+            if segment.ids.sequence == 0 || segment.listed_at.offset >= start_offset {
+                continue;
+            }
+            for index in self.layout.list_slots(segment_index) {
+                self.unlink_slot(SlotId(index as u32));
+            }
+            self.take_records(segment_index);
+            self.segments[segment_index].ids = SegmentIds::default();
+        }
     }
 
     /// Returns whether the segment of `slot` has been listed, or `None` if there is no such slot.

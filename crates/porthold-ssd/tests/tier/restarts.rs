@@ -2,6 +2,7 @@
 
 use porthold_core::{DatabaseId, LogService, Lsn};
 use porthold_memory::LogOptions;
+use porthold_ssd::Disk;
 
 use crate::fixture::{Machine, open_epoch, wait_until_idle};
 
@@ -134,4 +135,36 @@ async fn page_that_one_process_had_no_memory_for_stays_dropped_in_the_next() {
     let process = machine.start_idle_process().await;
 
     assert_eq!(process.count_fetches((0..500).chain([1000])).await, 500);
+}
+
+/// Without a budget for spills, the journal's start moves past segments that still have pages. The next
+/// process does not know them, so its blocks lack their records.
+#[tokio::test(start_paused = true)]
+async fn old_superblock_revives_no_page_that_a_later_process_did_not_follow() {
+    let mut forgotten_count = 0;
+    for commit_count in 0..32 {
+        let mut machine = Machine::new(4 << 20);
+        machine.config.daily_write_bytes = 16 << 20;
+        let written_bytes =
+            machine.start_warm_process(0..100).await.get_metric("ssd_written_bytes_total");
+        let old_superblock = machine.disk.read_bytes(0, 4096).await.unwrap();
+        machine.config.daily_write_bytes = 10 * written_bytes;
+        machine.config.record_memory_bytes = 300;
+        let mut process = machine.start_idle_process().await;
+        for index in 0..commit_count {
+            machine.change_pages([32 + 2 * index]);
+            process.replay_log();
+            wait_until_idle().await;
+        }
+        drop(process);
+        machine.change_pages([0]);
+        let process = machine.start_idle_process().await;
+        forgotten_count += u32::from(process.get_metric("ssd_recovered_pages_total") < 50);
+        drop(process);
+
+        machine.disk.write_bytes(0, vec![old_superblock]).await.unwrap();
+
+        machine.start_idle_process().await.count_fetches(0..100).await;
+    }
+    assert!(forgotten_count > 0);
 }
