@@ -34,6 +34,8 @@ a buffer instead of spilling it. It also disables the bypass of a slow disk, whi
 | 256 MiB | 0.159 | 0.021 | 3.0 | 1.4 |
 | 16 MiB | 0.202 | 0.019 | 3.5 | 4.0 |
 
+The four ran at once, and each had about 32,500 failed queries before the measured time. A later run had none, so a stall of the machine is likely, but that was not shown.
+
 Dropping is worse here than an exact ring would be, since it drops young records with old ones, and the journal's ring forces it too. It remains as what happens when the write budget is spent.
 
 ## Results
@@ -56,6 +58,8 @@ In `ssd-reboot` the tier served after 11.6 s: 4.4 s to read the journal of 1.16 
 | A spill folds each page's patches into one (985f3016) | The 123 MB/s were 1,381 spills a second, each of which rewrote every record since the pages were written |
 | A segment is listed again after 48 bytes of journal a page, and lookups are prefetched in stages (90d232da) | The restart replayed every record since each segment was opened |
 | A spilled area stays in memory while that is under half full (21a215d3) | The change before spilled records that fit in memory, so 96% of the reads of `ssd-steps` took two disk reads |
+
+At a twentieth of the scale, 21a215d3 writes 1.9 MB/s where the unfolded records took 4.0, at the same 0.019 fetches a query. The other effects of these changes have not been measured on a quiet machine.
 
 ### What stands in the way
 
@@ -114,4 +118,6 @@ At 539edecb. The simulation ran 2,940 seeds, a fifth of them with the tier, and 
 
 - **Prefetched pages are speculative, like scans.** SQLite loads most of a query's pages by prefetch, so a half-full tier would have stopped taking them.
 - **A direct-mapped table of rejected pages admits on the second miss.** Two pages that share an entry and are read in turn would never be admitted. An entry is now replaced half of the time.
+- **Any run of linked journal blocks is exact.** Not across a restart: a process journals only the segments that it found, and an older superblock reveals more. A review found that stale page, which the
+  model test and the simulation had missed, and 13e6ceb4 fixed it.
 - **Spilled records need no folding.** See the results.
