@@ -27,7 +27,12 @@ impl RecordBuffer {
 
     pub fn count_memory_bytes(&self) -> usize {
         let area_bytes = self.spilled_area.as_ref().map_or(0, Bytes::len);
-        area_bytes + self.bytes.capacity() + self.ends.capacity() * size_of::<u32>()
+        area_bytes + self.count_buffer_bytes()
+    }
+
+    /// Returns the memory of the records that are not yet spilled.
+    pub fn count_buffer_bytes(&self) -> usize {
+        self.bytes.capacity() + self.ends.capacity() * size_of::<u32>()
     }
 
     pub fn count_record_bytes(&self) -> usize {

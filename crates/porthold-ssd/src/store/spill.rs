@@ -145,7 +145,8 @@ impl Store {
         // The sweep reaches most segments when they have twice the mean, and leaves the quiet ones.
         let mean_bytes =
             self.record_memory_bytes / self.segments.len().min(self.last_sequence as usize);
-        let is_large = memory_bytes > self.layout.record_area_bytes
+        // The copy of a full area must not count, or a few more records would rewrite it.
+        let is_large = segment.records.count_buffer_bytes() > self.layout.record_area_bytes
             || self.is_short_of_memory() && memory_bytes >= mean_bytes.max(1);
         if !(is_expiring || is_large) {
             return None;

@@ -153,3 +153,29 @@ async fn folds_spilled_overwrites_and_leaves_the_versions_between_them_to_the_pa
     assert_eq!(process.get_metric("ssd_rewritten_pages_total"), 0);
     assert_eq!(process.count_fetches_with(0..100, lsns[100], Priority::Demand).await, 100);
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_record_area_is_not_rewritten_for_every_few_records() {
+    const ROUND_COUNT: u64 = 50;
+    let mut machine = Machine::new(64 << 20);
+    machine.config.folds_patches = true;
+    let mut process = machine.start_warm_process(0..256).await;
+    let old_bytes = process.get_metric("ssd_written_bytes_total");
+
+    for _ in 0..ROUND_COUNT {
+        for first_page in (0..256).step_by(16) {
+            machine.change_pages(first_page..first_page + 16);
+            process.replay_log();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    let written_bytes = process.get_metric("ssd_written_bytes_total") - old_bytes;
+    let changed_bytes = ROUND_COUNT * 256 * 64;
+    assert!(process.get_metric("ssd_spills_total") > 0);
+    assert!(
+        written_bytes < 5 * changed_bytes,
+        "written_bytes={written_bytes} changed_bytes={changed_bytes}"
+    );
+    process.count_fetches(0..256).await;
+}
