@@ -6,4 +6,5 @@ mod changes;
 mod files;
 mod fixture;
 mod model;
+mod races;
 mod restarts;

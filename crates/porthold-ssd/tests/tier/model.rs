@@ -26,7 +26,12 @@ const COUNTER_NAMES: [&str; 10] = [
     "ssd_spilled_reads_total",
 ];
 
-fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
+/// Returns `PORTHOLD_SSD_SEEDS` if it is set.
+pub fn get_seed_count(default_count: u64) -> u64 {
+    std::env::var("PORTHOLD_SSD_SEEDS").map_or(default_count, |text| text.parse().unwrap())
+}
+
+pub fn choose<T: Copy>(random: &mut SmallRng, values: &[T]) -> T {
     *values.choose(random).unwrap()
 }
 
@@ -118,10 +123,8 @@ async fn run_seed(seed: u64, totals: &mut BTreeMap<&str, u64>) {
 
 #[tokio::test(start_paused = true)]
 async fn reads_are_exact_whatever_happens_to_the_disk_and_the_log() {
-    let seed_count =
-        std::env::var("PORTHOLD_SSD_SEEDS").map_or(SEED_COUNT, |text| text.parse().unwrap());
     let mut totals = BTreeMap::new();
-    for seed in 0..seed_count {
+    for seed in 0..get_seed_count(SEED_COUNT) {
         println!("seed={seed}");
         run_seed(seed, &mut totals).await;
     }
