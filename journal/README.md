@@ -157,6 +157,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [mass-restart](design/mass-restart.md): Forty cold replicas on one machine.
 - [restart-outage](design/restart-outage.md): Shortening the outage of a mass restart.
 - [separate-machines](design/separate-machines.md): Forty and 200 replicas on separate machines.
+- [where-time-goes](design/where-time-goes.md): The main job on 76 machines and on one, beside the limits of the hardware.
 - [overload-matrix](design/overload-matrix.md): Making every cell of the overload matrix hold.
 - [soak](design/soak.md): An hour's soak.
 - [load-generator](design/load-generator.md): The load generator.
