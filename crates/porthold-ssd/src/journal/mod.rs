@@ -13,5 +13,5 @@ mod writer;
 
 pub(crate) use block::{Block, BlockAddress, BlockStatus, parse_block};
 pub(crate) use entry::{Entry, SegmentIds, SlotTable};
-pub(crate) use superblock::{decode_superblock, encode_superblock};
+pub(crate) use superblock::{Superblock, decode_superblock, encode_superblock};
 pub(crate) use writer::{JournalWriter, SealedBlock};

@@ -1,4 +1,4 @@
-//! The file's first block: the common header, the layout, and where the journal starts.
+//! The file's first block: the common header, the layout, where the journal starts, and the spent write budget.
 
 use bytes::{Buf, BufMut};
 use porthold_core::{DatabaseId, Error, FileFormat, Result};
@@ -9,6 +9,12 @@ use crate::layout::{BLOCK_BYTES, Layout};
 const FORMAT: FileFormat = FileFormat { magic: *b"PHSSDTIR", version: 1 };
 /// Keeps the journal's offsets far from overflow.
 const MAX_START_OFFSET: u64 = 1 << 62;
+
+pub(crate) struct Superblock {
+    pub journal_start: BlockAddress,
+    /// The journal's blocks have a later value, but there may be none.
+    pub spent_bytes: u64,
+}
 
 fn encode_layout(layout: &Layout) -> Vec<u8> {
     let mut output = Vec::new();
@@ -23,24 +29,25 @@ fn encode_layout(layout: &Layout) -> Vec<u8> {
 pub(crate) fn encode_superblock(
     database: DatabaseId,
     layout: &Layout,
-    start: BlockAddress,
+    superblock: &Superblock,
 ) -> Vec<u8> {
     let mut body = encode_layout(layout);
-    body.put_u64_le(start.offset);
-    body.put_u64_le(start.previous_id);
+    body.put_u64_le(superblock.journal_start.offset);
+    body.put_u64_le(superblock.journal_start.previous_id);
+    body.put_u64_le(superblock.spent_bytes);
     body.resize(BLOCK_BYTES - FORMAT.encode_file(database, &[]).len(), 0);
     FORMAT.encode_file(database, &body)
 }
 
-/// Returns where the journal starts. Fails if `block` is damaged, or of another database or layout.
+/// Fails if `block` is damaged, or of another database or layout.
 pub(crate) fn decode_superblock(
     block: &[u8],
     database: DatabaseId,
     layout: &Layout,
-) -> Result<BlockAddress> {
+) -> Result<Superblock> {
     let body = FORMAT.decode_file(block, database)?;
     let Some(mut fields) =
-        body.strip_prefix(&encode_layout(layout)[..]).and_then(|it| it.get(..16))
+        body.strip_prefix(&encode_layout(layout)[..]).and_then(|it| it.get(..24))
     else {
         return Err(Error::Invalid("the file was written with another ssd_cache_size".into()));
     };
@@ -48,5 +55,6 @@ pub(crate) fn decode_superblock(
     if offset > MAX_START_OFFSET || offset % BLOCK_BYTES as u64 != 0 {
         return Err(Error::Corrupt(format!("the journal cannot start at offset={offset}")));
     }
-    Ok(BlockAddress { offset, previous_id: fields.get_u64_le() })
+    let journal_start = BlockAddress { offset, previous_id: fields.get_u64_le() };
+    Ok(Superblock { journal_start, spent_bytes: fields.get_u64_le() })
 }

@@ -19,7 +19,10 @@ pub(super) async fn recover_store(context: &Context) {
     // A new file is empty.
     let Ok(superblock) = context.disk.read_bytes(0, BLOCK_BYTES).await else { return };
     let result = match decode_superblock(&superblock, shared.config.database, &shared.layout) {
-        Ok(start) => replay_journal(context, start).await,
+        Ok(superblock) => {
+            context.lock_store().budget.set_spent_bytes(superblock.spent_bytes);
+            replay_journal(context, superblock.journal_start).await
+        }
         Err(error) => Err(error),
     };
     let mut store = context.lock_store();

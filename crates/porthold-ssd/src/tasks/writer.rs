@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Context;
 use crate::budget::WritePurpose;
-use crate::journal::{BlockAddress, SealedBlock, encode_superblock};
+use crate::journal::{BlockAddress, SealedBlock, Superblock, encode_superblock};
 use crate::layout::BLOCK_BYTES;
 use crate::metrics::Counter;
 use crate::store::{DiskWrite, SpillPlan};
@@ -217,15 +217,19 @@ async fn write_blocks(context: &Context) {
     }
 }
 
-async fn write_superblock(context: &Context, start: BlockAddress) -> bool {
-    {
+async fn write_superblock(context: &Context, journal_start: BlockAddress) -> bool {
+    let spent_bytes = {
         let budget = &mut context.lock_store().budget;
         if !budget.allows_write(WritePurpose::Journal, BLOCK_BYTES) {
             return false;
         }
         budget.charge_write(BLOCK_BYTES);
-    }
-    let superblock =
-        encode_superblock(context.shared.config.database, &context.shared.layout, start);
+        budget.get_spent_bytes()
+    };
+    let superblock = encode_superblock(
+        context.shared.config.database,
+        &context.shared.layout,
+        &Superblock { journal_start, spent_bytes },
+    );
     write_now(context, DiskWrite { offset: 0, parts: vec![superblock.into()] }).await
 }

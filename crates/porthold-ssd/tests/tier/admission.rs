@@ -75,3 +75,20 @@ async fn stays_within_its_daily_budget_across_restarts() {
         "written_bytes={written_bytes}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn restart_with_an_empty_journal_grants_no_new_budget() {
+    const DAILY_BYTES: u64 = 8 << 20;
+    let mut machine = Machine::new(64 << 20);
+    machine.config.daily_write_bytes = DAILY_BYTES;
+    let mut written_bytes = 0;
+
+    for _ in 0..30 {
+        let process = machine.start_warm_process(0..100).await;
+        process.writer.cache().clear();
+        wait_until_idle().await;
+        written_bytes += process.get_metric("ssd_written_bytes_total");
+    }
+
+    assert!((1..=DAILY_BYTES).contains(&written_bytes), "written_bytes={written_bytes}");
+}
