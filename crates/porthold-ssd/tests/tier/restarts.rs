@@ -1,7 +1,7 @@
 //! What a new process keeps of the file (invariant 12).
 
 use porthold_core::{DatabaseId, LogService, Lsn};
-use porthold_memory::LogOptions;
+use porthold_memory::{LogOptions, MemoryPages};
 use porthold_ssd::Disk;
 
 use crate::fixture::{Machine, open_epoch, wait_until_idle};
@@ -167,4 +167,21 @@ async fn old_superblock_revives_no_page_that_a_later_process_did_not_follow() {
         machine.start_idle_process().await.count_fetches(0..100).await;
     }
     assert!(forgotten_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn drops_a_file_that_is_ahead_of_a_restored_log_with_no_new_epoch() {
+    let mut machine = create_stopped_machine().await;
+    let first_commit_lsn =
+        machine.log.read_records(Lsn(0), machine.log.end_lsn()).list_start_lsns().nth(2);
+    machine.log = machine.log.restore(first_commit_lsn.unwrap());
+    machine.pages = MemoryPages::new(&machine.log, Some(1));
+    let mut process = machine.start_idle_process().await;
+
+    open_epoch(&machine.log);
+    machine.change_pages(1000..2000);
+    process.replay_log();
+    wait_until_idle().await;
+
+    assert_eq!(process.count_fetches(0..500).await, 500);
 }
