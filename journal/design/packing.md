@@ -13,4 +13,7 @@ wake-ups, and 36 us at 35,500. [An earlier run](serving-path.md#moderate-load) w
 A loop joins the first worker while their loads add up to under 70%, one loop at a time. It leaves once that worker has been 95% busy for 4 ms, which bounds what a burst
 queues, and then stays away for 2 s. Fetches that are in flight complete on the old thread. A primary never packs, since its first worker runs the sequencer.
 
+On a quiet Zen 3 machine, beside 30,000 commits/s, one run each took 139.5 and 92.7 us a query at 10,000 and 20,000 queries/s before (61f22096), and 116.9 and 80.7 after (2e32f5e7).
+That is 13 to 16% with the other changes between them, and **not the half** that was the goal. Those loads exceed 70% of a core, so not every loop was packed.
+
 One pair of runs on a busy machine, at 15,000 queries/s with a cache of 1 GiB, took 110 us a query with packing and 137 without. The first had too much load to pack every loop.

@@ -331,7 +331,7 @@ impl<'a> Link<'a> {
     /// Ends the wait of calls that another node should take, and sends heartbeats.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
         self.pacer.handle_tick();
-        self.rotation.has_long_turns = self.pacer.is_spinning;
+        self.rotation.spreads_batches = self.pacer.is_spinning;
         let mut guard = self.shared.state.lock();
         let is_deposed = guard.find_reachable_primary().is_some_and(|index| index != self.index);
         let State { nodes, endpoints, .. } = &mut *guard;

@@ -11,23 +11,18 @@ pub(super) const MAX_CONNECTIONS: usize = 16;
 /// A batch of misses has no prompt reply, and must not dominate the average.
 const MAX_SAMPLE: Duration = Duration::from_millis(2);
 const AVERAGED_SAMPLES: u32 = 32;
-
-/// When a connection loses its turn.
-struct TurnLimits {
-    /// It is slow at this many times the average delay.
-    slow_factor: u32,
-    /// Ends a turn whose delays are steady, so that the average covers every connection.
-    max_batch_count: u32,
-}
-
-const SHORT_TURN: TurnLimits = TurnLimits { slow_factor: 2, max_batch_count: 16 };
-/// While a connection stays in use, the replies of its misses share packets with those of its next batches.
-const LONG_TURN: TurnLimits = TurnLimits { slow_factor: 4, max_batch_count: 256 };
+/// A connection is slow at this many times the average delay. While it stays in use, the replies of
+/// its misses share packets with those of its next batches.
+const SLOW_FACTOR: u32 = 2;
+/// Ends a turn whose delays are steady. Clients that meet on one worker build up a backlog for as long
+/// as their turns last. See `journal/design/serving-path-packets.md`.
+const MAX_TURN_BATCHES: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Rotation {
-    /// Whether the node is near saturation, so that fewer packets matter more than an even load.
-    pub has_long_turns: bool,
+    /// Whether a batch that follows an unanswered one goes to the next connection, so that one client
+    /// can keep several workers busy.
+    pub spreads_batches: bool,
     /// The connection that took the last batch.
     pub index: usize,
     /// Its last delay in this turn, from a write to the next input.
@@ -47,12 +42,9 @@ impl Rotation {
         mut is_writable: impl FnMut(usize) -> bool,
     ) -> Option<usize> {
         let wait = self.written_at[self.index].map_or(Duration::ZERO, |time| now - time);
-        let limits = if self.has_long_turns { LONG_TURN } else { SHORT_TURN };
-        let is_slow = wait.max(self.last_delay) > limits.slow_factor * self.mean_delay;
-        // Otherwise one client could keep only one worker busy.
-        let would_queue = self.has_long_turns && self.is_batch_unanswered();
-        let is_turn_over =
-            is_slow || would_queue || self.turn_batch_count >= limits.max_batch_count;
+        let is_slow = wait.max(self.last_delay) > SLOW_FACTOR * self.mean_delay;
+        let would_queue = self.spreads_batches && self.is_batch_unanswered();
+        let is_turn_over = is_slow || would_queue || self.turn_batch_count >= MAX_TURN_BATCHES;
         let first = self.index + usize::from(is_turn_over);
         let index = (first..count).chain(0..first).find(|&index| is_writable(index))?;
         if std::mem::replace(&mut self.index, index) != index {
@@ -102,11 +94,11 @@ mod tests {
     }
 
     #[test]
-    fn a_long_turn_ends_when_a_batch_would_queue_behind_another() {
-        let mut rotation = Rotation { has_long_turns: true, ..Rotation::default() };
+    fn a_turn_ends_when_a_batch_would_queue_behind_another() {
+        let mut rotation = Rotation { spreads_batches: true, ..Rotation::default() };
         rotation.mean_delay = Duration::from_micros(500);
         let mut now = Instant::now();
-        for _ in 0..100 {
+        for _ in 0..10 {
             assert_eq!(rotation.select_connection(4, now, |_| true), Some(0));
             now += Duration::from_micros(500);
             rotation.record_input(0, now);

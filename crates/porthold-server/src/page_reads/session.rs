@@ -34,8 +34,8 @@ use super::server::Shared;
 const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
 /// A frame of this size is sent without waiting for more. One of twice the size takes no further reply.
 const FULL_FRAME_BYTES: usize = 48 << 10;
-/// A frame with this many replies counts, as each frame of requests does, toward polling the connection.
-const MIN_POLLING_REPLIES: u64 = 4;
+/// Only a frame with this many requests or replies counts toward polling the connection.
+const MIN_POLLING_MESSAGES: usize = 4;
 /// The requests of one client that may wait for an LSN.
 const MAX_CLIENT_WAITERS: usize = 4096;
 /// With this many requests unanswered, more are refused. Waiters cannot fill it.
@@ -189,13 +189,16 @@ impl Session {
         (self.unechoed, self.batch_interval) =
             (Some((header.clock_micros, now)), header.batch_interval);
         self.unheard_ticks = 0;
-        self.polling.record_message(now.into_std());
+        let initial_count = self.request_count;
         let progress = *self.shared.progress.borrow();
         while !frame.is_empty() {
             let (id, request) = ReadRequest::decode(&mut frame, now)?;
             (self.unanswered_count, self.idle_ticks) = (self.unanswered_count + 1, 0);
             self.request_count += 1;
             self.start_read(id, request, progress);
+        }
+        if self.request_count - initial_count >= MIN_POLLING_MESSAGES {
+            self.polling.record_message(now.into_std());
         }
         Ok(())
     }
@@ -310,7 +313,7 @@ impl Session {
         end_frame(output, offset);
         self.shared.counters.add(Counter::Served, served_count);
         self.shared.counters.increment(Counter::Frames);
-        if served_count >= MIN_POLLING_REPLIES {
+        if served_count as usize >= MIN_POLLING_MESSAGES {
             self.polling.record_message(now.into_std());
         }
         (self.sent_at, self.sent_progress) = (now, progress);
