@@ -154,6 +154,7 @@ impl Credentials {
     }
 
     /// Reads the files again, for this value and its clones. Open connections are not affected.
+    /// On a node, it blocks while the files are changing.
     ///
     /// # Errors
     ///
@@ -162,13 +163,18 @@ impl Credentials {
         self.store.as_ref().map_or(Ok(()), |store| store.reload_files())
     }
 
-    /// Returns a digest of the files in use, by which two nodes' credentials can be compared.
+    /// Returns a digest of the files in use, by which two nodes' credentials can be compared. Like
+    /// the parsers, it ignores line endings and a byte order mark.
     pub fn compute_digest(&self) -> String {
         let mut hasher = blake3::Hasher::new();
         for (name, bytes) in
             self.read_secrets(|secrets| Some(secrets.files.clone())).unwrap_or_default()
         {
-            hasher.update(name.as_bytes()).update(blake3::hash(&bytes).as_bytes());
+            let text = String::from_utf8_lossy(&bytes);
+            let words = Vec::from_iter(text.trim_start_matches('\u{feff}').split_whitespace());
+            hasher
+                .update(name.as_bytes())
+                .update(blake3::hash(words.join(" ").as_bytes()).as_bytes());
         }
         hasher.finalize().to_string()
     }

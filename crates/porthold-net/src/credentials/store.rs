@@ -10,10 +10,13 @@ use std::time::{Duration, Instant};
 use arc_swap::{ArcSwap, Guard};
 use porthold_core::Result;
 
-use super::secrets::{Location, Secrets};
+use super::secrets::{Files, Location, Secrets};
 
 /// How long a process may use files that have been replaced.
 pub const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// A node uses changed files once they have stayed the same for this long. A copy first truncates
+/// `accepted.tokens`, which is valid when empty, and would revoke tokens that are in use.
+const SETTLE_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct SecretStore {
     pub location: Location,
@@ -51,7 +54,7 @@ impl SecretStore {
     /// After an error, as in the middle of a copy of the files, the previous secrets stay in use.
     pub(super) fn reload_files(&self) -> Result<()> {
         let (started_at_ms, directory) = (self.read_clock_ms(), self.location.directory.display());
-        let result = self.location.read_files().and_then(|files| {
+        let result = self.read_settled_files().and_then(|files| {
             if files != self.current.load().files {
                 self.current.store(self.location.parse_files(files)?.into());
                 tracing::info!(%directory, "loaded new credentials");
@@ -66,6 +69,19 @@ impl SecretStore {
             tracing::warn!(%error, "keeping the previous credentials");
         }
         result
+    }
+
+    /// A client does not wait: each of its files is invalid when empty.
+    fn read_settled_files(&self) -> Result<Files> {
+        let mut previous_files = self.current.load().files.clone();
+        loop {
+            let files = self.location.read_files()?;
+            if files == previous_files || self.location.node_hosts.is_none() {
+                return Ok(files);
+            }
+            previous_files = files;
+            std::thread::sleep(SETTLE_DELAY);
+        }
     }
 
     fn read_clock_ms(&self) -> u64 {

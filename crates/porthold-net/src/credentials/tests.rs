@@ -133,6 +133,39 @@ fn accepts_further_tokens_and_keeps_its_secrets_while_the_files_are_invalid() {
 }
 
 #[test]
+fn keeps_the_accepted_tokens_while_a_copy_has_truncated_their_file() {
+    let (directory, text) = (Directory::create(), format!("read-write {NEW_TOKEN}\n"));
+    directory.write_file(Credentials::ACCEPTED_TOKENS_FILE, &text);
+    let node = directory.load_node("db1").unwrap();
+    let [path, copy_path] =
+        [Credentials::ACCEPTED_TOKENS_FILE, "copy"].map(|name| directory.0.path().join(name));
+    // The first read finds an empty FIFO, and the next one the complete file.
+    fs::rename(&path, &copy_path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let _writer = fs::File::create(&path).unwrap();
+            fs::rename(&copy_path, &path).unwrap();
+        });
+        node.reload_files().unwrap();
+    });
+    assert_eq!(node.authenticate(Some(NEW_TOKEN.as_bytes())), Some(Access::ReadWrite));
+}
+
+#[test]
+fn the_digest_depends_on_the_secrets_and_not_on_line_endings() {
+    let directory = Directory::create();
+    let compute_digest = || directory.load_node("db1").unwrap().compute_digest();
+    let expected = compute_digest();
+    let authority = fs::read_to_string(directory.0.path().join("ca.crt")).unwrap();
+    directory.write_file(Credentials::AUTHORITY_FILE, &authority.replace('\n', "\r\n"));
+    directory.write_file(Credentials::READ_WRITE_TOKEN_FILE, &format!("\u{feff}{OLD_TOKEN}\r\n"));
+    assert_eq!(compute_digest(), expected);
+    directory.write_file(Credentials::READ_WRITE_TOKEN_FILE, NEW_TOKEN);
+    assert_ne!(compute_digest(), expected);
+}
+
+#[test]
 fn an_idle_client_presents_the_token_that_its_file_has_now() {
     let directory = Directory::create();
     let client = Credentials::load_from_directory(directory.0.path()).unwrap();

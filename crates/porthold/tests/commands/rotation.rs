@@ -74,10 +74,13 @@ fn replaces_both_tokens_and_the_authority_under_running_nodes_and_clients() {
     for (step, early_step, refusal) in
         [("prepare", "finish", "switch first"), ("switch", "prepare", "has switched")]
     {
-        // A step may be repeated.
+        // A step may be repeated, and removes the secret that an interrupted one was writing.
+        let directory = workspace.locate("operator/credentials");
+        let temporary_file = tempfile::NamedTempFile::new_in(directory).unwrap();
         for _ in 0..2 {
             workspace.run(&format!("{OPERATOR} --rotate {step}"));
         }
+        assert!(!temporary_file.path().exists());
         workspace.assert_refused(&format!("{OPERATOR} --rotate {early_step}"), refusal);
         workspace.assert_refused(OPERATOR, "a rotation is in progress");
         let next_step = if step == "prepare" { "switch" } else { "finish" };

@@ -58,6 +58,7 @@ pub async fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
         addresses.filter_map(|address| Some(split_address(address)?.0.to_owned())).collect();
     hosts.extend(arguments.hosts.iter().cloned().chain(["localhost".into(), "127.0.0.1".into()]));
     let hosts = Vec::from_iter(hosts);
+    remove_temporary_files(&directory)?;
     if let Some(step) = arguments.rotate {
         return rotate_credentials(step, &arguments, &directory, hosts).await;
     }
@@ -101,6 +102,22 @@ pub async fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
         "Nodes need every file but {AUTHORITY_KEY_FILE}. A client needs {} and one token.",
         Credentials::AUTHORITY_FILE
     ));
+    Ok(())
+}
+
+/// Removes the temporary files of an interrupted `write_file`. One can hold the authority's key, which a
+/// copy of the directory without `ca.key` would then give to every node.
+fn remove_temporary_files(directory: &Path) -> Result<()> {
+    if !directory.exists() {
+        return Ok(());
+    }
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if name.len() == ".tmpXXXXXX".len() && name.as_encoded_bytes().starts_with(b".tmp") {
+            fs::remove_file(entry.path())?;
+        }
+    }
     Ok(())
 }
 

@@ -202,13 +202,7 @@ impl Directory<'_> {
                 [&self.read_text(name)?, new_token].map(|token| format!("{access} {token}")),
             );
         }
-        self.write_text(
-            Credentials::ACCEPTED_TOKENS_FILE,
-            &Vec::from_iter(lines).join(
-                "
-",
-            ),
-        )?;
+        self.write_text(Credentials::ACCEPTED_TOKENS_FILE, &Vec::from_iter(lines).join("\n"))?;
         let Some(NewAuthority { certificate, .. }) = &secrets.authority else { return Ok(()) };
         let trusted = self.read_text(Credentials::AUTHORITY_FILE)?;
         if trusted.contains(certificate.trim()) {
