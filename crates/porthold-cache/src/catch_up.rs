@@ -39,8 +39,21 @@ impl CatchUp {
     pub(crate) fn spawn(cache: &Arc<CacheInner>, skip_count: u64) {
         let catch_up = Self { cache: Arc::downgrade(cache), skip_count };
         cache.context.runtime.spawn(async move {
-            futures::join!(catch_up.load_lag_window(), catch_up.revalidate_frames())
+            let revalidate_frames = async {
+                catch_up.update_inherited_pages()?;
+                catch_up.revalidate_frames().await?;
+                catch_up.update_inherited_pages()
+            };
+            futures::join!(catch_up.load_lag_window(), revalidate_frames)
         });
+    }
+
+    /// Tells the detector of dense extents how warm the cache started.
+    fn update_inherited_pages(&self) -> Option<()> {
+        let cache = self.cache.upgrade()?;
+        let frame_count = cache.state.lock().pool.count_inherited_frames();
+        cache.detectors.lock().extents.inherited_pages = frame_count.into();
+        Some(())
     }
 
     async fn run_step<T>(&self, step: impl FnOnce(&mut CacheState) -> T) -> Option<T> {

@@ -51,7 +51,12 @@ impl FramePool {
 
     /// Returns whether the stale generation is that of an earlier process.
     pub(crate) fn has_inherited_frames(&self) -> bool {
-        self.stale_generation.is_some_and(|stale| stale.inherited_count > 0)
+        self.count_inherited_frames() > 0
+    }
+
+    /// Returns how many frames an earlier process left, or 0 once they are abandoned.
+    pub(crate) fn count_inherited_frames(&self) -> u32 {
+        self.stale_generation.map_or(0, |stale| stale.inherited_count)
     }
 
     /// Returns whether the stale generation may still be made current or be abandoned.
@@ -78,7 +83,7 @@ impl FramePool {
 
     /// Links up to `count` more frames of the shared file. Returns whether any may remain.
     pub(crate) fn link_inherited_frames(&mut self, count: usize) -> bool {
-        let inherited_count = self.stale_generation.map_or(0, |stale| stale.inherited_count);
+        let inherited_count = self.count_inherited_frames();
         for _ in 0..count {
             let is_pending = self.allocated_count() < inherited_count;
             let frame = if is_pending { self.extend_frames() } else { None };

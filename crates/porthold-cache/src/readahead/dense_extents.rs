@@ -45,11 +45,18 @@ pub(crate) struct ExtentDetector {
     /// The clock: the pages missed or requested so far.
     loaded_pages: u64,
     requested_pages: u64,
+    /// The pages kept from an earlier process. They count toward the total, since such a cache is not cold.
+    pub(crate) inherited_pages: u64,
 }
 
 impl ExtentDetector {
     pub(crate) fn new() -> Self {
-        Self { extents: vec![Extent::default(); SLOT_COUNT], loaded_pages: 0, requested_pages: 0 }
+        Self {
+            extents: vec![Extent::default(); SLOT_COUNT],
+            loaded_pages: 0,
+            requested_pages: 0,
+            inherited_pages: 0,
+        }
     }
 
     /// Records one read that missed `pages` and is not part of a scan. If its extent is dense, returns
@@ -63,7 +70,8 @@ impl ExtentDetector {
         is_overloaded: impl FnOnce() -> bool,
         mut refresh_page: impl FnMut(PageId) -> bool,
     ) -> Vec<PageId> {
-        if self.requested_pages + EXTENT_PAGES > MAX_REQUESTED_PAGES.min(capacity_pages / 4 * 3) {
+        let used_pages = self.requested_pages + self.inherited_pages;
+        if used_pages + EXTENT_PAGES > MAX_REQUESTED_PAGES.min(capacity_pages / 4 * 3) {
             return Vec::new();
         }
         let missed_page = *pages.start();

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::fixture::{Fixture, create_config, wait_until_idle};
+use crate::restart::Services;
 
 async fn read_pages(fixture: &Fixture, pages: impl IntoIterator<Item = u64>) -> Duration {
     let start = Deadline::now();
@@ -96,6 +97,24 @@ async fn dense_extents_add_at_most_three_quarters_of_the_capacity() {
     count_leaf_misses(&fixture, 4096, 3000).await;
     let load_count = fixture.get_metric("cache_prefetch_loads_total");
     assert!((2048..=3072).contains(&load_count), "{load_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_loads_dense_extents_again_only_if_it_loses_the_pages() {
+    let services = Services::create_warm().await;
+    let count_prefetches = async || {
+        let shared_memory = services.create_config(2).shared_memory;
+        let config = CacheConfig { shared_memory, ..create_config(4096) };
+        let fixture = Fixture::attach(config, &services.log, &services.pages);
+        fixture.writer.lock().set_lineage(services.lineage.clone());
+        count_leaf_misses(&fixture, 4096, 1500).await;
+        fixture.get_metric("cache_prefetch_loads_total")
+    };
+    assert!(count_prefetches().await >= 2048);
+    assert_eq!(count_prefetches().await, 0);
+    services.log.commit_writes(&[(1, 0, b"truncated")]);
+    services.log.truncate(services.log.commit_writes(&[(2, 0, b"truncated")]));
+    assert!(count_prefetches().await >= 2048);
 }
 
 #[tokio::test(start_paused = true)]
