@@ -456,3 +456,19 @@ The reviewer wrote none of them. The verdicts are from reading. No test was dele
 | `scan_of_an_old_snapshot_fetches_pages_concurrently` holds fetches of any priority, turns readahead off, and waits for three instead of two | As strict. A page has at most two fetches, so two pages are in flight, and only SQLite's prefetch can have asked for them |
 | `prefetches_delay_point_queries.py` and `stopped_reader_gets_sigbus.py` move to `fixed/` | Stricter. Their limits are the same, and the second also requires a hit afterwards |
 | The fixtures and `differential.rs` export functions, and take a new option | No check changes |
+
+## Review of the test edits for metrics, rotation, upgrades and io_uring
+
+The commits are `9b66039f`, `94b3449a`, `cbea846e`, `29c3e61a`, `cd14aeea` and `894d0f35`. The reviewer wrote none of them. The verdicts are from reading.
+
+| Edit | Verdict |
+|---|---|
+| `reads_any_range_and_reports_the_end_of_the_file_with_and_without_a_ring` turns the ring off with the setting | Weaker, and restored. Had the setting been ignored, both readers would have used a ring. The test now asserts that one has none |
+| `transfers_nothing_on_a_socket_that_would_block_or_is_closed` does the same | As strict. It expects 0 bytes with the setting off. As before, it passes where io_uring is unavailable |
+| `lifecycle.rs` looks for rows of `top` instead of any text | As strict. The first line now names the log's leader, and must |
+| `top_counts_no_refused_commit` skips to the line `NAME` | As strict. Without that line it panics, and both rates are still compared |
+| `both_ends_choose_the_newest_common_version` expects the oldest | As strict for the [new contract](rolling-upgrades.md). It still covers every pair of ranges |
+| `serves_nothing_before_authentication` adds two commands; `versions.rs` adds `cluster_version`; `monitoring.rs` uses TLS | Stricter |
+| `peer_reads.rs` reads `peer_injected_delay_p50_seconds`; fixtures collect into a `Registry` | As strict. A missing metric still fails, and the limit is unchanged |
+| `top`'s test of a small cache uses miss ratios of 30 and 28% instead of 10 and 9% | Stricter, with a new case at 99% |
+| The round trips of peer messages add `is_backlogged` and `Overloaded` | As strict. `is_backlogged` always equals `is_acknowledgement` there, and `PeerRequestHeader` has no round trip of its own |

@@ -58,4 +58,4 @@ but the host withheld 4.2 and 2.9 cores. So a cost to the mass restart is neithe
 
 - The fixed total is for a process's life, so a cache that is cleared later may have none left.
 - An index whose leaves are scattered among other pages gains nothing.
-- The frames that a restart keeps count toward the total. Before they did, each warm restart [spent a whole one again](../leads/tester-operations.md#why-restarts-raise-fetches).
+- The frames that a restart keeps count toward the total. Before they did, each warm restart [spent a whole one again](../leads/tester-rotation.md#why-restarts-raise-fetches).

@@ -54,7 +54,7 @@ python3 tests/upgrade/rolling_upgrade.py target/release --commit-rate 5000 --que
 | Without the spare replica and the last restarts | 62 s | 0 | 1,012,518: +13% |
 
 The aim was at most 10% more fetches, and **it is missed** when three restarts of every node fall within one minute. In the last run the replicas
-prewarmed or took over 185,000 pages, against 14,000 in the baseline, which exceeds the whole rise. Why a replica with a warm cache loads so much is not known yet.
+prewarmed or took over 185,000 pages, against 14,000 in the baseline, which exceeds the whole rise. Those pages come from the other replica. [Half of the rise](../leads/tester-rotation.md#why-restarts-raise-fetches) had another cause, which is fixed.
 
 The last row's second load run, which began after the changes had ended, failed 40,651 of 399,454 queries and 8,765 commits. Its generator was 1.6 s late at p99, and no
 node logged an error, so the shared machine is the likely cause. The other runs failed nothing. The full rate has not been run.

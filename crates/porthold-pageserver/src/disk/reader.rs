@@ -116,6 +116,8 @@ mod tests {
             }
             let error = reader.read_range(&file, FILE_BYTES - 1..FILE_BYTES + 1).await.err();
             assert_eq!(error.map(|error| error.kind()), Some(io::ErrorKind::UnexpectedEof));
+            let has_ring = reader.rings.lock().values().any(Option::is_some);
+            assert!(reader.is_io_uring_enabled || !has_ring);
         }
     }
 
