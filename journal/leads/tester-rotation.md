@@ -18,6 +18,12 @@ The operator was never locked out. No log and no `status --json` had a token. Th
 - **A truncated `accepted.tokens` was valid.** A poll during a copy revoked the old tokens for a second. A node now waits until changed files have been the same for 250 ms.
 - **`switch` refused CRLF copies** that the nodes had loaded, so only `--force` went on. The digest now ignores whitespace.
 
+## `finalize`
+
+With unoptimized builds, at 50 commits/s and 50 queries/s a replica, no request failed. With a log node down, `finalize` changed nothing, also with `--force`.
+A log node that was rolled back between the check and the calls refused the version while the other seven took it. That error lacked the warning not to roll back, which every
+error of that phase now has. The node kept running, and followed by itself once it had the new release again.
+
 ## `READONLY` closes no connection with a reply pending
 
 96 connections pipelined commits at depths of 1 to 400 through 8 promotions, 24 of them through `examples/haproxy.cfg`, and a third read their replies 3 s late. Every connection
@@ -57,4 +63,4 @@ Two replicas of 128 MiB, 1,500 commits/s and 1,000 queries/s each, with four res
 - A token file that stays truncated to 16 characters or more is a valid token. An `accepted.tokens` that stays truncated revokes the rest. The next step's check reports both.
 - SQLite reports a refused token as "attempt to write a readonly database", also for a read.
 - An interrupted `finish` is refused until its files are copied, and then completes.
-- By reading: an earlier release that connects between the check of `finalize` and its calls keeps that connection, and could receive log records of the new format.
+- A node of the earlier release that starts between the check of `finalize` and its calls keeps its connections. It could then receive log records of a new format, which the test build does not have.

@@ -197,6 +197,12 @@ def change_everything(deployment: Deployment, wait_for_load: Callable[[], None])
     deployment.stop_node("replica-9")
     deployment.start_spare(new_binary)
     wait_for_load()
+    # page-0 cannot record the version, and the other nodes do.
+    version_path = deployment.directory / "page-0/cluster-version"
+    version_path.unlink(missing_ok=True)
+    version_path.mkdir()
+    deployment.run_command(new_binary, "finalize", refusal="do not roll back")
+    version_path.rmdir()
     deployment.run_command(new_binary, "finalize")
     wait_until(lambda: deployment.get_spare()["cluster_version"] > old_version, "the spare node")
     deployment.stop_node("replica-9")

@@ -140,12 +140,8 @@ impl Cluster {
                 break;
             } else if Instant::now() >= deadline {
                 return Err(Error::Invalid(format!(
-                    "cannot finalize protocol version {version}, and nothing was changed:
-{}",
-                    obstacles.join(
-                        "
-"
-                    )
+                    "cannot finalize protocol version {version}, and nothing was changed:\n{}",
+                    obstacles.join("\n")
                 )));
             }
             sleep(POLL_INTERVAL).await;
@@ -156,10 +152,9 @@ impl Cluster {
             .iter()
             .map(|node| self.call_admin::<()>(node, "/finalize", Some(&body), REQUEST_TIMEOUT));
         match join_all(calls).await.into_iter().find_map(Result::err) {
-            Some(Error::Unavailable(text)) => Err(Error::Unavailable(format!(
-                "{text}. Other nodes may be finalized, so do not roll back: run finalize again"
+            Some(error) => Err(Error::Unavailable(format!(
+                "{error}. Other nodes may be finalized, so do not roll back: give every node this release, and run finalize again"
             ))),
-            Some(error) => Err(error),
             None => Ok(version),
         }
     }
