@@ -472,3 +472,18 @@ The commits are `9b66039f`, `94b3449a`, `cbea846e`, `29c3e61a`, `cd14aeea` and `
 | `peer_reads.rs` reads `peer_injected_delay_p50_seconds`; fixtures collect into a `Registry` | As strict. A missing metric still fails, and the limit is unchanged |
 | `top`'s test of a small cache uses miss ratios of 30 and 28% instead of 10 and 9% | Stricter, with a new case at 99% |
 | The round trips of peer messages add `is_backlogged` and `Overloaded` | As strict. `is_backlogged` always equals `is_acknowledgement` there, and `PeerRequestHeader` has no round trip of its own |
+
+## Review of the test edits for peer reads, routing and the serving path, from `c48d2623` to `3da136c0`
+
+The reviewer wrote none of them. The verdicts are from reading, and the [runs](../leads/tester-packing.md) are recorded separately.
+
+| Edit | Verdict |
+|---|---|
+| `slow_fetch_of_a_responsive_owner_is_not_repeated_but_an_endless_one_is` becomes `fetches_are_not_repeated_while_the_page_service_is_slow_for_every_replica` | Weaker in one case, by design: a fetch that is slow only at the owner is now repeated after two hedge delays, as `docs/fleet-cache.md` says. The new test counts every fetch of 99 concurrent reads, but has none in which the reader has no slow fetch of its own. The endless fetch moved to the test in the next row, with 2 hedge delays instead of 20 |
+| `owner_that_has_not_yet_detected_a_partition_delays_only_one_read` is no longer expected to fail | Stricter. It has 100 reads instead of 5, exact durations, a hit and the recovery. Its line in the known issues had stayed, and is removed |
+| An owner that pauses during its fetch costs two hedge delays instead of three | Stricter. It still compares an exact duration |
+| The peers' fixture gains `has_readahead` and `is_backlogged` | No check changes. Both default to the earlier behavior |
+| The test of `should_move` moves to `placement_tests.rs`; one `assert_eq!` of `list_interrupted_cpus` becomes `is_empty` | As strict |
+| The harness gives a query a key only with `affinity` | As strict. Only `keyless` queries take the new branch |
+| `replica_cores` avoids the core that gets the disk's interrupts | No check changes, but a comparison in which each release runs its own harness credits that [4%](serving-path-packets.md) to the product |
+| The test of a turn that would queue keeps one connection for 10 batches instead of 100 | As strict for the new contract, in which every turn ends after 16. Its check of the queueing batch is the same |

@@ -275,3 +275,41 @@ async fn reads_with_no_key_move_to_their_owners_if_those_answer_faster() {
         owner_counts.iter().sum::<u64>() as f64 / (QUERY_COUNT * STEP_COUNT / 4) as f64;
     assert!(owner_share > 0.6, "owner_share={owner_share}");
 }
+
+#[tokio::test]
+async fn a_query_with_no_key_keeps_its_lsn_when_trials_reach_replicas_that_lag() {
+    // The chance that no trial selects another replica is below 10^-9.
+    const STEP_COUNT: u64 = 2500;
+    let (mut cluster, client) = start_fleet().await;
+    let session = Session::from_token(Lsn(40));
+    let current_index = 1;
+    let run_query = async {
+        let mut query = client.start_query(&session);
+        query.set_deadline(Deadline::now() + TEST_TIMEOUT);
+        for step_index in 0..STEP_COUNT {
+            let (lsn, _) = read_page(&mut query, step_index * EXTENT_PAGE_COUNT).await;
+            assert_eq!((lsn, query.get_node_index()), (Lsn(50), Some(current_index)));
+            // The session's other queries do not move this one's LSN.
+            session.advance_token(Lsn(60));
+        }
+    };
+    let mut lagging_read_count = 0;
+    let serve_reads = async {
+        loop {
+            let request = cluster.receive_request().await;
+            let is_first_step = request.text.ends_with(" 0 0 1");
+            let prefix = if is_first_step { "PAGE.READ MIN 40 " } else { "PAGE.READ AT 50 " };
+            assert!(request.text.starts_with(prefix), "{}", request.text);
+            if request.node_index == current_index {
+                request.send_slice(50, "a");
+            } else {
+                lagging_read_count += u32::from(!is_first_step);
+            }
+        }
+    };
+    tokio::select! {
+        () = run_query => {}
+        () = serve_reads => unreachable!(),
+    }
+    assert!(lagging_read_count > 0, "no later step left the query's replica");
+}

@@ -1,6 +1,8 @@
 //! Connections that move from a busy worker to another.
 
-use crate::fixture::{Server, TEST_TIMEOUT, Value, wait_until};
+use porthold_core::Deadline;
+
+use crate::fixture::{Server, TEST_TIMEOUT, Value, get_deadline, wait_until};
 
 #[tokio::test]
 async fn moved_connections_keep_their_identity_and_state() {
@@ -95,4 +97,32 @@ async fn an_idle_replica_packs_its_loops_and_a_burst_unpacks_them_with_their_run
         assert_eq!(pair.remove(1).into_slice(), "\0");
         assert_eq!(client.call("ECHO text").await.into_text(), "text");
     }
+}
+
+#[tokio::test]
+async fn packed_loops_answer_their_running_reads_before_shutting_down() {
+    let server = Server::start_replica().await;
+    let requests = &server.pages.gates().requests;
+    requests.hold_all();
+    // Each loop gets one connection.
+    let mut clients = [server.connect().await, server.connect().await];
+    wait_until(|| server.get_metric("port_packed_loops") == 1).await;
+    let mut fetches = Vec::new();
+    for (client, page) in clients.iter_mut().zip([1, 100]) {
+        client.send(&format!("PAGE.READ MIN 0 TIMEOUT 60000 {page} 0 1")).await;
+        fetches.push(requests.wait_for_held().await);
+    }
+    let mut idle_client = server.connect().await;
+    idle_client.call("PING").await;
+
+    let deadline = get_deadline();
+    tokio::join!(server.port.shut_down(deadline), async {
+        idle_client.expect_end().await;
+        for (mut client, fetch) in clients.into_iter().zip(fetches) {
+            fetch.release();
+            assert_eq!(client.receive().await.into_slice(), "\0");
+            client.expect_end().await;
+        }
+    });
+    assert!(Deadline::now() < deadline, "an event loop did not stop");
 }
