@@ -59,6 +59,16 @@ real-time priority and one run each: 7,524 against 6,766 commits/s in `write_loc
 
 From an empty cache they made 164 and 174. `BEGIN IMMEDIATE` takes the lock before any statement is known, so its fetches of 1 to 5 ms are made under the lock.
 
+Beside 64 busy readers, 8 writers made only 80 payments/s, against 512 on a local file. A trace of `benchmark dashboards --payments 1000000 --processes 32` on a machine with a load
+average over 150 showed six requests to the node in each hold, nearly all for resident pages that a scan had loaded. A holder now reads those from shared memory (`try_read_scanned`).
+
+| One run each | Requests for resident pages under the lock | Median hold | Payments/s | Local file |
+|---|---|---|---|---|
+| Before | 872 in 146 holds | 19.4 ms | 36 | 157 |
+| After | 0 in 690 | 0.35 ms | 172 | 405 |
+
+The local file's rate shows that the load differed too. What remains there is waiting for a core: 1.8 ms for a hand-over, and 22 ms for the log.
+
 ## Tests
 
 The simulation gives its checker each commit with a `Check` of what the holder read. Letting other commits run during a hold failed 10 of the first 163 seeds, and

@@ -14,6 +14,7 @@ use porthold_core::{LogPosition, Lsn, PageId};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::cache::Cache;
+use crate::frames::state::UNREAD;
 use crate::frames::{ControlBlock, FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder};
 use crate::memory::FaultGuard;
 use crate::pool::map_reader_files;
@@ -82,9 +83,11 @@ pub struct AttachedCache {
 
 /// Records reads as hints, since the frames' headers are read-only.
 #[derive(Clone, Copy)]
-struct HintRecorder;
+struct HintRecorder<const IGNORED_FLAGS: u32>;
 
-impl UsageRecorder for HintRecorder {
+impl<const IGNORED_FLAGS: u32> UsageRecorder for HintRecorder<IGNORED_FLAGS> {
+    const IGNORED_FLAGS: u32 = IGNORED_FLAGS;
+
     #[inline(always)]
     fn record_read(self, table: &FrameTable, frame: FrameId, header: &FrameHeader) {
         table.record_hint(frame, header);
@@ -193,6 +196,29 @@ impl AttachedCache {
         offset: usize,
         output: &mut [u8],
     ) -> Option<Lsn> {
+        self.read_frame::<0>(lsn, page, offset, output)
+    }
+
+    /// As [`Self::try_read`], and also of a page that a scan has loaded and nobody has read since. That
+    /// read normally goes to the owner, so that eviction does not count it as a second use.
+    pub fn try_read_scanned(
+        &self,
+        lsn: Lsn,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
+        self.read_frame::<UNREAD>(lsn, page, offset, output)
+    }
+
+    #[inline(always)]
+    fn read_frame<const IGNORED_FLAGS: u32>(
+        &self,
+        lsn: Lsn,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
         let table = &*self.table;
         let is_inside_page =
             offset.checked_add(output.len()).is_some_and(|end| end <= table.page_size());
@@ -200,7 +226,8 @@ impl AttachedCache {
         if !is_inside_page || !self.is_readable(lsn) || self.has_owner_exited() {
             return None;
         }
-        let record_lsn = FrameReader::new(table, HintRecorder).read(page, lsn, offset, output)?;
+        let record_lsn = FrameReader::new(table, HintRecorder::<IGNORED_FLAGS>)
+            .read(page, lsn, offset, output)?;
         // The owner samples the misses itself.
         if let Some(hints) = &table.hints {
             hints.sample.record_read(page, table.control.sample_mask.get());

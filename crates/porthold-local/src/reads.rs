@@ -84,6 +84,20 @@ impl Reader {
         Some(page_lsn)
     }
 
+    /// As [`Self::try_read`], and also of a page that a scan has loaded, whose next read otherwise asks
+    /// the node. It is for a holder of the write lock: in a scan it would make pages look hot.
+    pub fn try_read_scanned(
+        &mut self,
+        snapshot: Snapshot,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
+        let page_lsn = self.channel.view.read_scanned_page(snapshot.lsn(), page, offset, output)?;
+        self.channel.statistics.hit_count += 1;
+        Some(page_lsn)
+    }
+
     /// As [`Self::read_batch`], from shared memory. Returns whether every slice was read.
     #[inline]
     pub fn try_read_batch(

@@ -133,6 +133,16 @@ impl View {
         self.find_cache(lsn)?.try_read(lsn, page, offset, output)
     }
 
+    pub fn read_scanned_page(
+        &mut self,
+        lsn: Lsn,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
+        self.find_cache(lsn)?.try_read_scanned(lsn, page, offset, output)
+    }
+
     /// Copies the hits among `slices`, which fit the buffers, and reports the others in order.
     #[inline]
     pub fn read_batch(

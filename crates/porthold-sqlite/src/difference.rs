@@ -32,7 +32,7 @@ pub(crate) fn encode_blocks(
         for range in block.sectors.intersect(existing).list_ranges() {
             let (start, old_bytes) = (range.start, &mut old_bytes[range.clone()]);
             let try_read = |page: PageId, offset: usize, output: &mut [u8]| {
-                reader.try_read(base.lsn, page, offset, output).map(drop).ok_or(())
+                reader.try_read_under_lock(base.lsn, page, offset, output).map(drop).ok_or(())
             };
             if base.read_block([], index, start, old_bytes, try_read).is_ok() {
                 find_differences(old_bytes, &block.bytes[range], |run| {

@@ -215,6 +215,26 @@ impl<'a> StoreReader<'a> {
         }
     }
 
+    /// Like [`Self::try_read`], for a holder of the write lock, whose requests to a node would delay
+    /// every writer.
+    pub fn try_read_under_lock(
+        &mut self,
+        lsn: Lsn,
+        page: PageId,
+        offset: usize,
+        output: &mut [u8],
+    ) -> Option<Lsn> {
+        match &mut self.source {
+            Source::Embedded(_) => self.try_read(lsn, page, offset, output),
+            Source::Attached(attached) => attached.get_reader().try_read_scanned(
+                Snapshot::from_lsn(lsn),
+                page,
+                offset,
+                output,
+            ),
+        }
+    }
+
     /// Like [`Self::try_read`], and blocks on a miss.
     pub fn read_page(
         &mut self,

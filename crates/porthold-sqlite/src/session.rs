@@ -15,7 +15,7 @@ pub(crate) use self::write_lock::Dependency;
 use self::write_lock::PendingBase;
 use crate::error::{VfsError, VfsResult};
 use crate::fetch_buffer::FetchBuffer;
-use crate::layout::{BLOCK_BYTES, get_block_page};
+use crate::layout::{BLOCK_BYTES, get_block_offset, get_block_page};
 use crate::options::ConnectionOptions;
 use crate::reader::{Source, StoreReader};
 use crate::snapshot_holder::SnapshotSlot;
@@ -223,7 +223,12 @@ impl<'a> Session<'a> {
         let may_fetch = self.pipeline.as_ref().is_none_or(|pipeline| pipeline.may_fetch);
         let read_snapshot = |page, offset, output: &mut [u8]| {
             let reader = &mut *self.reader.borrow_mut();
-            if may_fetch {
+            if self.holds_lock
+                && self.store.is_attached()
+                && reader.try_read_under_lock(self.view.lsn, page, offset, output).is_some()
+            {
+                self.fetch_buffer.borrow_mut().record_read(get_block_offset(page) + offset as u64);
+            } else if may_fetch {
                 let mut fetch_buffer = self.fetch_buffer.borrow_mut();
                 let timeout = self.options.timeout;
                 fetch_buffer.read_page(reader, &self.view, (page, offset), output, timeout)?;

@@ -14,6 +14,9 @@ const MAX_READ_ATTEMPTS: usize = if cfg!(test) { 2 } else { 128 };
 
 /// Tells eviction which frames are read.
 pub(crate) trait UsageRecorder: Copy {
+    /// The flags of a frame's state that do not keep this reader from it.
+    const IGNORED_FLAGS: u32 = 0;
+
     /// Records a read of `frame`, which has `header`. By now it may hold another page.
     fn record_read(self, table: &FrameTable, frame: FrameId, header: &FrameHeader);
 
@@ -117,8 +120,8 @@ impl<'a, R: UsageRecorder> FrameReader<'a, R> {
         let sequence = header.sequence.get();
         fence(Acquire);
         table.images.copy_optimistically(table.get_image_offset(frame) + offset, output);
-        let is_current =
-            (header.page.get() == page.0) & (header.state.get() == table.get_generation());
+        let state = header.state.get() & !R::IGNORED_FLAGS;
+        let is_current = (header.page.get() == page.0) & (state == table.get_generation());
         let version = load_version();
         fence(Acquire);
         let is_intact =

@@ -261,3 +261,29 @@ fn commits_a_large_chain_and_ends_the_hold_at_an_invalid_commit() {
         }
     }
 }
+
+#[test]
+fn a_holder_reads_the_current_value_of_a_scanned_page_without_a_request() {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    let (mut reader, session) = (attach(&workspace, "primary"), Session::default());
+    let snapshot = reader.snapshot(&session, NEWEST).unwrap();
+    let mut scanned_page = 1000;
+    // The node reads ahead of the scan.
+    let mut ahead_page = None;
+    wait_until(|| {
+        scanned_page += 1;
+        read_number_at(&mut reader, snapshot, scanned_page).unwrap();
+        ahead_page = (scanned_page + 1..scanned_page + 64).map(PageId).find(|&page| {
+            reader.try_read_scanned(snapshot, page, 0, &mut [0; 8]).is_some()
+                && reader.try_read(snapshot, page, 0, &mut [0; 8]).is_none()
+        });
+        ahead_page.is_some()
+    });
+    let (page, mut bytes) = (ahead_page.unwrap(), [0; 8]);
+    let mut commit = Commit::new().write_bytes(page, 0, &[5; 8]);
+    let lsn = reader.commit(&session, &mut commit).unwrap();
+    assert_eq!(reader.try_read_scanned(Snapshot::from_lsn(lsn), page, 0, &mut bytes), Some(lsn));
+    assert_eq!(bytes, [5; 8]);
+    assert_eq!(reader.try_read_scanned(snapshot, page, 0, &mut bytes), Some(Lsn(0)));
+    assert_eq!(bytes, [0; 8]);
+}
