@@ -18,6 +18,8 @@ The operator was never locked out. No log and no `status --json` had a token. Th
 - **A truncated `accepted.tokens` was valid.** A poll during a copy revoked the old tokens for a second. A node now waits until changed files have been the same for 250 ms.
 - **`switch` refused CRLF copies** that the nodes had loaded, so only `--force` went on. The digest now ignores whitespace.
 
+The SQLite sequence ran again after the fixes. No temporary file remained, and `switch` accepted the CRLF files. An `accepted.tokens` that stays empty still revokes its tokens.
+
 ## `finalize`
 
 With unoptimized builds, at 50 commits/s and 50 queries/s a replica, no request failed. With a log node down, `finalize` changed nothing, also with `--force`.
@@ -55,6 +57,9 @@ Two replicas of 128 MiB, 1,500 commits/s and 1,000 queries/s each, with four res
 - **The pages taken over are the handover's**, and come from the other replica, not from the page service. A list may evict half of a cache, and the working set exceeds both caches, so
   most lists reach that limit: the logs show three loads for each restart, of up to 7,680 of 15,360 pages.
 - **Half of the rise was [dense extents](../design/dense-extents.md).** Their fixed total is meant for a cold cache, and each process had a new one, although it had kept its pages. Those now count toward the total.
+
+At 100 commits/s and 500 queries/s a replica, one run each, four restarts with `SIGTERM` raised 65,896 fetches to 90,093 before that change (+37%), and to 72,718 after it (+10%).
+The dense extents' loads fell from 20,867 to 148. The rolling upgrade was not measured again.
 
 ## Leads
 
