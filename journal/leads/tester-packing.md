@@ -1,11 +1,11 @@
 # Packing, keyless routing and peer hedging
 
 A tester who wrote none of it read the changes to the client library, peer reads, the event loop and the cache's hit and miss paths
-from `c48d2623` to `6a3afa80`, and checked clients' histories under faults. Nothing gave a wrong answer, lost a commit or hung.
+from `c48d2623` to `3da136c0`, and checked clients' histories under faults. Nothing gave a wrong answer, lost a commit or hung.
 
 ## Runs
 
-The machine had 32 cores and a load average of 100 to 180, so the runs say nothing about latency. The build was a release build without LTO.
+The machine had 32 cores and a load average of 40 to 180, so the runs say nothing about latency. The build was a release build without LTO.
 "Steps" means 1,000 commits/s and 200 queries/s of each kind for each replica, with a burst of 18,000 queries/s for 600 ms every 7 s.
 The bursts saturated the load generator, and many of their queries timed out.
 
@@ -21,6 +21,9 @@ The bursts saturated the load generator, and many of their queries timed out.
 | | `chaos-shared-memory`, `tls`, 500 commits/s, 600 queries/s | 9108 | 104,470 | 67 |
 | | `chaos`, 300 commits/s, 200 queries/s, faults of up to 8 s | 9109 | 35,454 | 30 |
 | | `chaos-peers`, `keyless`, its own rates, 45 s | 9110 | 254,908 | 30 |
+| | `chaos-peers`, steps, `keyless`, three replicas with `replica_cores=2`, 5,000 commits/s | 9111 | 323,440 | 77 |
+| `3da136c0` | `chaos`, `interface=client`, two replicas with `replica_cores=2`, 5,000 commits/s, 62,000 queries/s, 40 s | 9112 | 5,334,255 | 40 |
+| | `chaos-affinity`, its own rates, 40 s | 9113 | 429,394 | 39 |
 
 Every run resumed and broke no promise. Samples of `port_packed_loops` during 9104 and 9106 rose and fell between 0 and 6, and 9107 to 9110 ended with packed loops.
 
@@ -46,4 +49,4 @@ and 0.4.0, run beside it, had similar periods. So the cause is probably the shor
 - A trial that stays on the query's replica still calls `choose_replica`. That uses up a due probe of a bypassed owner without sending it, and can delay the owner's return by up to 1 s.
 - A trial that reaches a lagging owner is hedged in the page's rank order, not to the query's own replica, which is known to have the LSN. If most replicas lag, that step can wait for several hedges.
 - A read that has no hedge arms no timer, so it also works outside a Tokio runtime. With two ready replicas a keyless read arms one, which should panic there, as every read did in 0.4.0.
-- No run had pinned workers, so polling, `MISS_REPLY_HOLD` and their combination with packing were only read.
+- Only 9111 and 9112 reserved cores. No counter shows whether polling or `MISS_REPLY_HOLD` ran in them, and 9112 averaged 8 requests a write, where polling needs 16.
