@@ -487,3 +487,19 @@ The reviewer wrote none of them. The verdicts are from reading, and the [runs](.
 | The harness gives a query a key only with `affinity` | As strict. Only `keyless` queries take the new branch |
 | `replica_cores` avoids the core that gets the disk's interrupts | No check changes, but a comparison in which each release runs its own harness credits that [4%](serving-path-packets.md) to the product |
 | The test of a turn that would queue keeps one connection for 10 batches instead of 100 | As strict for the new contract, in which every turn ends after 16. Its check of the queueing batch is the same |
+
+## Review of the remaining test edits for the write lock, the SSD tier, the lease and rotation
+
+The commits are `703dcf31`, `ed7eedc0`, `985f3016`, `dcd6ccb0`, `183ccd3d`, `66fbf946`, `fcde52e9` and `c7066c49`. The reviewer wrote none of them. The verdicts are from reading.
+
+| Edit | Verdict |
+|---|---|
+| The simulation draws `has_write_lock` in 25% of runs and `has_ssd` in 20% | No check is relaxed, and 11 more events are required. Each new draw changes the run that a seed produces, so a seed recorded earlier reproduces only at its own commit. Locked commits replace some ordinary ones in those runs |
+| `stop_node` sets the stopped node's `refusal_probability` to 0 | As strict. The node has already left the checker, and a restart creates new links with the run's conditions. It only keeps destructors from drawing random numbers in an order that the seed does not fix |
+| After a restore, the checker does not resend commits made under the write lock | As strict. It filters only their ids, and no client resends them |
+| The simulated SSD tier folds patches only where records are patches | As strict. The counting redo's records are not patches |
+| `successor_does_not_wait_…` in `lease.rs` becomes `successor_skips_the_long_wait_…` | As strict. Its body and limit are the same. The new test checks the 50 ms wait, but not that the holder's lease has ended by then |
+| `stopped_reader.c` reads once more, and requires a hit | Stricter. It still does not compare the bytes of the interrupted read |
+| `commands/rotation.rs` requires a step to remove a temporary file | Stricter. The test keeps the file's handle, so only the command can have removed it |
+| `disk/reader.rs` requires that a reader with io_uring off has no ring | Stricter. It cannot fail where io_uring is unavailable |
+| `rolling_upgrade.py` makes one node fail in `finalize` | Stricter. It requires a failure with "do not roll back", and every earlier check remains. The successful `finalize` is now a retry, so this script no longer covers a first attempt that succeeds |
