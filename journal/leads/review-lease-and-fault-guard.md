@@ -14,11 +14,11 @@ inherited in a warm restart keeps that value until its page changes: verificatio
 The read reports a wrong `page_lsn`. If the page is newer than the snapshot it returns the newer bytes, and a write that overlapped the copy goes undetected.
 It needs a warm restart, a full `/dev/shm` or a truncated file, two threads, and a preemption within a few instructions. It was not reproduced.
 
-**Proposed fix:** `adopt` sets `sequence` to 2, so that no header in use has 0.
+**Fixed:** `adopt` sets `sequence` to 2, so that no header in use has 0. A test checks that value, and none runs the race.
 
 ## Smaller leads
 
-- `remove_temporary_files` deletes any file in the credentials directory whose name has 10 bytes and starts with `.tmp`, such as an operator's `.tmp-token`. `tempfile` generates only alphanumeric suffixes.
+- `remove_temporary_files` deleted an operator's `.tmp-token`. It now requires the alphanumeric suffix that `tempfile` generates.
 - A later `SIGBUS` handler that chains by restoring this one and calling `raise` loses the fault's address, so the process ends as it would without the guard.
 - The lease and the freshness compare `CLOCK_BOOTTIME` across processes. That assumes that the node and its readers have the same time namespace offset.
 

@@ -171,10 +171,12 @@ const SCENARIOS: [Scenario; 15] = [
             let pool = &mut writer.cache().0.state.lock().pool;
             let table = pool.table().clone();
             let version = table.get_header(FrameId(0)).load_version();
+            let sequence = table.get_header(FrameId(0)).sequence.get();
             pool.writer.adopt(FrameId(0));
             let mut frame = pool.writer.reserve(FrameId(0)).unwrap();
             frame.fill(&table, &[0xff; PAGE_SIZE]);
             pool.writer.edit_reserved(frame, PageId(0), version).set_state(table.get_generation());
+            assert_eq!(table.get_header(FrameId(0)).sequence.get(), sequence);
         },
         ..ATTACHED_CHANGE
     },

@@ -152,7 +152,8 @@ impl FrameWriter {
         let header = self.table.get_header(frame);
         let saved_state = (header.sequence.get() & 1 == 0).then(|| header.state.get());
         header.state.set(UNLINKED);
-        header.sequence.set(0);
+        // Not 0, which every header has once the `SIGBUS` handler has replaced the mapping.
+        header.sequence.set(2);
         header.guard_count.set(0);
         header.undo_position.set(0);
         header.checkpoint_position.set(0);

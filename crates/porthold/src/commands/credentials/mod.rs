@@ -114,7 +114,8 @@ fn remove_temporary_files(directory: &Path) -> Result<()> {
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name();
-        if name.len() == ".tmpXXXXXX".len() && name.as_encoded_bytes().starts_with(b".tmp") {
+        let suffix = name.as_encoded_bytes().strip_prefix(b".tmp").unwrap_or_default();
+        if suffix.len() == "XXXXXX".len() && suffix.iter().all(u8::is_ascii_alphanumeric) {
             fs::remove_file(entry.path())?;
         }
     }
