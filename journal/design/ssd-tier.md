@@ -121,3 +121,15 @@ At 539edecb. The simulation ran 2,940 seeds, a fifth of them with the tier, and 
 - **Any run of linked journal blocks is exact.** Not across a restart: a process journals only the segments that it found, and an older superblock reveals more. A review found that stale page, which the
   model test and the simulation had missed, and 13e6ceb4 fixed it.
 - **Spilled records need no folding.** See the results.
+
+## After folding and the shorter journal (2bc69a0a)
+
+One run each, on a machine that ran nothing else. All were valid, with no wrong answer.
+
+| Run | At c41a1cd8 | At 2bc69a0a |
+|---|---|---|
+| 16 MiB of records | 0.016 fetches a query, 123 MB/s | 0.011, 33 MB/s |
+| Dependent steps, p99 | 65 ms at 4,000 queries/s | 10.4 ms at 2,000, so the two do not compare |
+| Reboot: reading the journal; replaying 1 GB of log | 4.4 s; 6.8 s | 0.3 s; 5.4 s |
+
+The replay of the log is what keeps a reboot from its goal of 5 s.

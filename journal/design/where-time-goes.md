@@ -55,3 +55,14 @@ checksum and copy 3.3 us, and a hit 0.1 us.
 - **The fleet's p99 is a tail of slow machines.** The mean replica is idle 40% of the time. A query that is pinned to a starved replica waits for it, so the remedy is to move or repeat that work, as the client library's hedging does for queries that name no node.
 - **Peer reads saved 41% of the fetches and no time.** A peer read cost about 73 us over both replicas, because with 39 links nothing batches. Half of the remaining fetches came from misses that had bypassed the owner. A starved replica that also serves peers failed more of its own queries. [peer-read-costs.md](peer-read-costs.md) has what followed.
 - **The restart's first 3 s are spent waiting,** since replicas are a third idle and ready after 0.4 s. This run did not separate the waits for page sets, log reads and fetches.
+
+## One replica, after the changes (d8ea6589)
+
+[serving-path-packets.md](serving-path-packets.md) has the changes that followed from the table, and what still stands in the way. The fleet has not been run again.
+
+| Interface | Saturates at, one run of 2e32f5e7 | Limit | Query p50; p99 in three full runs, ms |
+|---|---|---|---|
+| `client` | 262,000/s at 14.1 us | 360,000/s; 7.8 us | 0.9 to 1.0; 6.6, 6.6, 6.8 at 205,000/s |
+| `shared-memory` | 449,000/s at 8.2 us | 570,000/s; 3.3 us | 0.04 to 0.05; 6.1, 10.7, 6.2 at 390,000/s |
+
+At 2e32f5e7 the p99 of `client` at that rate was 27.5 ms in one run. The shorter connection turns of 3da136c0 lie between the two.
