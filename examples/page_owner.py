@@ -1,4 +1,4 @@
-"""Porthold's owner function, as docs/fleet-cache.md specifies it.
+"""Porthold's owner function, as docs/reference/owner-function.md specifies it.
 
 Usage: page_owner.py PAGE NAME...    Prints the names in rank, the owner first.
 """

@@ -5,6 +5,8 @@ Usage: fleet_profile.py PORTHOLD LABEL SCENARIO [ARGUMENT...]
 Besides the report's figures it has the worker threads' time on a CPU, their wait for one and their context
 switches, from /proc, over four seconds that start PROFILE_AT (default 16) seconds after the launch.
 With PROFILE_OUTPUT it also records those seconds with `perf` into that file.
+With PROFILE_SECONDS, a list such as 0,1,15, it adds a line for each of those seconds of the scenario: the
+latencies, the failures by kind, and the replicas' counters in hundreds under the labels of TIMELINE_COUNTERS.
 """
 
 import json
@@ -16,6 +18,26 @@ import time
 from pathlib import Path
 
 SAMPLE_SECONDS = 4
+TIMELINE_COUNTERS = {
+    "f": "cache_fetches_total",
+    "log": "cache_log_reads_total",
+    "w": "cache_waits_total",
+    "ref": "cache_refusals_total",
+    "shed": "port_shed_commands_total",
+    "p": "peer_reads_total",
+    "pm": "peer_served_misses_total",
+    "pr": "peer_served_refusals_total",
+    "pt": 'cache_copy_reads_total{source="peer",outcome="timeout"}',
+    "old": 'cache_copy_reads_total{source="peer",outcome="old"}',
+    "sil": "peer_silent_bypasses_total",
+    "bad": "peer_failing_bypasses_total",
+    "bk": "peer_backlogged_bypasses_total",
+    "far": "peer_distant_bypasses_total",
+    "cold": "peer_cold_start_bypasses_total",
+    "pf": "cache_prefetch_loads_total",
+    "pw": "cache_prewarm_loads_total",
+    "ra": "cache_readahead_loads_total",
+}
 
 
 def list_descendants(process_id: int) -> list[int]:
@@ -65,9 +87,23 @@ def describe_report(report: dict) -> str:
         text += f" delay={delay['p1_ms']:.2f},{delay['p50_ms']:.2f},{delay['p99_ms']:.1f}"
     if refill := report["refill"]:
         text += f" refill={refill['fetches_per_page']:.2f} ok_from={refill['no_failures_from_s']}"
+    if any(failed_counts := [it["failed"] for it in report["timeline"]]):
+        text += " failed_at=" + ",".join(f"{index}:{count}" for index, count in enumerate(failed_counts) if count)
     if len(report["intervals"]) > 1:
         text += " p99s=" + ",".join(f"{it['queries']['p99_ms']:.0f}" for it in report["intervals"])
     return text
+
+
+def describe_second(second: dict) -> str:
+    counters = second["counters"].get("replica", {})
+    words = [f"{second['second']}:{second['p50_ms']:.0f}/{second['p99_ms']:.0f}"]
+    words += [f"{kind[:4]}{it['count']}" for kind, it in second["failures"].items()]
+    words.append(f"age{second['snapshot_age_p99_ms']:.0f} late{second['lateness_p99_ms']:.0f}")
+    words.append(f"cpu{counters.get('cpu_seconds_total', 0):.0f}")
+    for label, name in TIMELINE_COUNTERS.items():
+        if hundreds := int(counters.get(name, 0) / 100):
+            words.append(f"{label}{hundreds}")
+    return " ".join(words)
 
 
 def main() -> None:
@@ -83,6 +119,10 @@ def main() -> None:
                 threads = f"(no sample: {error.strerror})"
         report = json.loads(report_path.read_text())
         print(f"{label}: rc={process.returncode} {describe_report(report)} {threads}")
+        indexes = os.environ.get("PROFILE_SECONDS", "").split(",")
+        for second in report["timeline"]:
+            if str(second["second"]) in indexes:
+                print(describe_second(second))
 
 
 if __name__ == "__main__":

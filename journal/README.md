@@ -2,7 +2,7 @@
 
 The journal records why Porthold is as it is: each problem, every option that was tried with its numbers, and what failed.
 An entry describes the code on the day when it was written, so it may name tests and files that are now only in git.
-[The manual](../README.md#documentation) describes today's product.
+[The manual](../docs/README.md) describes today's product.
 
 | Directory | Entries |
 |---|---|
@@ -68,6 +68,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [peer-reads](design/peer-reads.md): A miss asks the page's owner, and owned pages outlive local copies.
 - [peer-hedging](design/peer-hedging.md): When a miss stops waiting for its owner, under overload, starvation and partitions.
 - [peer-read-costs](design/peer-read-costs.md): Where the time of a step that misses goes, and why its packets cannot be shared.
+- [cold-fleet-start](design/cold-fleet-start.md): A fleet that starts cold asks no owner for two seconds.
 - [ssd-tier](design/ssd-tier.md): Pages on a local SSD, whose records are spilled beside them, and which survive a reboot.
 - [handover](design/handover.md): The replicas' membership, and replacing them without cooling the fleet's cache.
 - [client-overload](design/client-overload.md): Many clients on a full link, and discovery without polling.
@@ -156,13 +157,14 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [other-workloads](design/other-workloads.md): Five other workloads, and the loss of a node.
 - [mass-restart](design/mass-restart.md): Forty cold replicas on one machine.
 - [restart-outage](design/restart-outage.md): Shortening the outage of a mass restart.
-- [separate-machines](design/separate-machines.md): Forty and 200 replicas on separate machines.
+- [separate-machines](design/separate-machines.md): Twelve replicas in three zones, and forty and 200, on separate machines.
 - [where-time-goes](design/where-time-goes.md): The main job on 76 machines and on one, beside the limits of the hardware.
 - [overload-matrix](design/overload-matrix.md): Making every cell of the overload matrix hold.
 - [soak](design/soak.md): An hour's soak.
 - [load-generator](design/load-generator.md): The load generator.
 - [c-api](design/c-api.md): `libporthold`, and what a hit from C costs.
 - [shared-memory-bench](design/shared-memory-bench.md): Load, checking and `chaos` in attached processes.
+- [release-0.5.0-measurements](design/release-0.5.0-measurements.md): Every run behind the figures of 0.5.0, and what was not measured.
 - [answer-checker](design/answer-checker.md): How every answer is checked.
 - [streaming-checker](design/streaming-checker.md): Checking a run while it is in progress.
 - [distributed-check](design/distributed-check.md): Checking every answer on many load machines.

@@ -15,8 +15,11 @@ BUILD_COMMAND = ["cargo", "build", "--release", "--locked", "--workspace", "--li
 
 class ExtensionBuildHook(BuildHookInterface[Any]):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
+        root = Path(self.root)
+        is_source_distribution = (root / "PKG-INFO").exists()
+        workspace_directory = root / "workspace" if is_source_distribution else root.parent
         command = [*BUILD_COMMAND, "--message-format=json-render-diagnostics"]
-        output = subprocess.check_output(command, cwd=Path(self.root).parent, text=True)
+        output = subprocess.check_output(command, cwd=workspace_directory, text=True)
         messages = map(json.loads, output.splitlines())
         paths = [path for message in messages for path in message.get("filenames", [])]
         (library_path,) = (path for path in paths if Path(path).name == LIBRARY_NAME)

@@ -1,4 +1,4 @@
-"""Measures goodput and recovery under overload, on one machine. See docs/benchmarks.md.
+"""Measures goodput and recovery under overload, on one machine. See docs/reference/benchmarks.md.
 
 Needs root, iproute2, cgroups and 4 idle cores. Exits 1 if a cell has a violation or misses a
 target, and 3 if a cell could not be measured.

@@ -17,14 +17,14 @@ The rows on `redis-cli` and `redis-benchmark` 7.0.15 come from the bytes that th
 | `INFO` must have `loading` | ioredis's ready check holds back commands while it is not `0` |
 | An error's first word is its kind | redis-py splits at the first space. It maps `LOADING` and `NOAUTH` to subclasses of `ConnectionError` and `READONLY` to `ReadOnlyError`, and removes those words from the message |
 | An LSN or a pin id fits the client's integer | ioredis has `stringNumbers: false`, so integers are exact below 2^53. Both are log offsets, so that is 9 PB of log |
-| **Incomplete:** "after any other error, that attempt did not commit" | True, but with silent resends the application sees only the last attempt's error. The examples already resend the id; `docs/protocol.md` now says why |
+| **Incomplete:** "after any other error, that attempt did not commit" | True, but with silent resends the application sees only the last attempt's error. The examples already resend the id; `docs/reference/protocol.md` now says why |
 | A client may write a whole pipeline before it reads, so the port keeps reading while its replies are blocked | redis-py's `_execute_pipeline` sends every command in one `send_packed_command` |
 | `HELLO` must return `proto`, and refuse a version with `NOPROTO` | redis-py compares `proto` with its own. Both clients look for `NOPROTO` |
 | The rest of the handshake may be refused | redis-py ignores an error from `CLIENT SETINFO`. It also sends `CLIENT MAINT_NOTIFICATIONS`, which the port refuses, and the client tests pass |
 | Numbers may have leading zeros | `redis-benchmark` sends `__rand_int__` as 12 digits, after `CONFIG GET save` and `CONFIG GET appendonly` |
 | A blank line is no command, and `ECHO` is binary safe | `redis-cli --pipe` ends its input with CRLF and an `ECHO` of 20 random bytes |
 | A short read has drained the socket, under edge-triggered epoll | `epoll(7)` states it for stream sockets |
-| **Incomplete:** a client waits for as long as `TIMEOUT` allows | redis-py 8 has `DEFAULT_SOCKET_TIMEOUT = 5`, so a longer wait ends in the client. The id makes a resend safe. `docs/protocol.md` now says to raise `socket_timeout` |
+| **Incomplete:** a client waits for as long as `TIMEOUT` allows | redis-py 8 has `DEFAULT_SOCKET_TIMEOUT = 5`, so a longer wait ends in the client. The id makes a resend safe. `docs/reference/protocol.md` now says to raise `socket_timeout` |
 
 ## The Raft crate
 

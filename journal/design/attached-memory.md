@@ -53,3 +53,7 @@ On an idle AMD machine, three alternating runs of 0178e50f gave 132, 116 and 121
 were equal. The cause is not shown. Besides the pointer, the three tests of the header became three branches where 0.4.0 has one. Storing each region's base address, and loading only the page's LSN, brought one page from 10.1 to 12.2 ns back to 6.6 to 8.6, against 6.2 to 8.7 for 0.4.0, in four alternating runs on a busy machine.
 A uniform hit still took 178 to 258 ns there, against 212 to 289 before and 124 to 209 for 0.4.0. `miss-path` took 1,170 to 1,276 ns on one thread
 against 1,264 to 1,315, and 2,592 to 3,018 on four against 2,658 to 3,696.
+
+Separate processes cannot resolve this on a shared host. So a temporary program linked both aeea25cb's cache and that of 0.5.0, filled three of each with 1 GiB, and alternated 150 passes of 32,768 single hits.
+On a busy Zen 4 machine, in three runs, uniform hits took 246 to 280 ns in both, and within a run the versions' means differed by under 1%. On 4,096 pages they differed by under 2%. Their disassembled hits have about the same length.
+The 116 to 132 ns are from before the last change above. Zen 3, which has a shorter reorder window, was not measured again.

@@ -102,6 +102,9 @@ A tree whose root is read in the middle of over 4,096 consecutive hits can still
 
 ## What stays slow
 
+- `history` takes 8 round trips, of which the first 6 are serial: three levels of its index, and three of its first row's table. A fetch of 1 to 5 ms
+  takes about 3.8 (`lookup` makes 6 in 23 ms), and a parallel batch as long as its slowest. That gives its median of 34 ms, and the worst of five runs was 42, against
+  a target of 40. Starting at the first row could save one round trip, and would make a `LIMIT 1` prefetch. It was not tried.
 - That report takes 710 round trips for 15,283 pages, and fetches 1.9 times as many. Each merchant's range ends at a bound that no page shows.
 - A small `LIMIT` is invisible too. From the second row on, it costs up to one first window of fetches that nobody waits for:
   50 fetches where `LIMIT 2` needs 7, and `LIMIT 20` needs 22. A smaller first window costs `join` round trips.

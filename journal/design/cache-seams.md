@@ -16,7 +16,7 @@ three would edit the same files:
 ## Structure
 
 `frames/` is now only the memory protocol, and `pool/` allocates. The struct is split by the lock, into `CacheContext` and `CacheState`.
-`miss/` needs only the context and does no I/O, and `read/` drives it. [The architecture](../../docs/architecture.md#inside-the-cache) has the layers.
+`miss/` needs only the context and does no I/O, and `read/` drives it. [The architecture](../../docs/internals/cache.md) has the layers.
 
 The simulation showed that the moves changed no behavior. After each of them, and after adding copy sources, `porthold-sim --seeds 1000 --coverage`
 gave the same 195 counts as before, among them the loads of each kind, the refusals and the timeouts. Only `cache_reads_total` differed, as it

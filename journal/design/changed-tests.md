@@ -87,7 +87,7 @@ renames, moved helpers, changed signatures and added cases.
 | `mass-restart` and `overload` pin their replicas, and `overload` sets `load_threads` | The rates, faults and limits are unchanged, and so is the check of the answers. But their latencies are not comparable with earlier runs: see [mass-restart.md](mass-restart.md) |
 
 The independent check changed one of its own assertions after it failed. It accepted only `SQLITE_IOERR_READ` and
-`SQLITE_IOERR_LOCK` from a reader, as `docs/sqlite.md` said, and a timed-out `porthold_wait` gave `SQLITE_ERROR`. That code was kept,
+`SQLITE_IOERR_LOCK` from a reader, as `docs/guide/sqlite.md` said, and a timed-out `porthold_wait` gave `SQLITE_ERROR`. That code was kept,
 because SQLite rolls back an open transaction on an I/O error. The page now lists it, and the check
 accepts it only with the message `porthold: TIMEOUT`. A second reviewer, who did not write that edit, found it sound: it admits one
 more way to fail with a timeout, and no check of a returned value changed.
@@ -479,7 +479,7 @@ The reviewer wrote none of them. The verdicts are from reading, and the [runs](.
 
 | Edit | Verdict |
 |---|---|
-| `slow_fetch_of_a_responsive_owner_is_not_repeated_but_an_endless_one_is` becomes `fetches_are_not_repeated_while_the_page_service_is_slow_for_every_replica` | Weaker in one case, by design: a fetch that is slow only at the owner is now repeated after two hedge delays, as `docs/fleet-cache.md` says. The new test counts every fetch of 99 concurrent reads, but has none in which the reader has no slow fetch of its own. The endless fetch moved to the test in the next row, with 2 hedge delays instead of 20 |
+| `slow_fetch_of_a_responsive_owner_is_not_repeated_but_an_endless_one_is` becomes `fetches_are_not_repeated_while_the_page_service_is_slow_for_every_replica` | Weaker in one case, by design: a fetch that is slow only at the owner is now repeated after two hedge delays, as `docs/guide/fleet-cache.md` says. The new test counts every fetch of 99 concurrent reads, but has none in which the reader has no slow fetch of its own. The endless fetch moved to the test in the next row, with 2 hedge delays instead of 20 |
 | `owner_that_has_not_yet_detected_a_partition_delays_only_one_read` is no longer expected to fail | Stricter. It has 100 reads instead of 5, exact durations, a hit and the recovery. Its line in the known issues had stayed, and is removed |
 | An owner that pauses during its fetch costs two hedge delays instead of three | Stricter. It still compares an exact duration |
 | The peers' fixture gains `has_readahead` and `is_backlogged` | No check changes. Both default to the earlier behavior |

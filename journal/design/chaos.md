@@ -159,3 +159,15 @@ Commit d34d751, 300 s for each seed, on 28 of 32 cores. Builds and bug scripts r
 | 4 | 282 | 8,556,465 | 25,971 |
 | 5 | 292 | 8,393,672 | 24,833 |
 | 6 | 328 | 9,040,793 | 26,466 |
+
+## Thirty minutes with every tier, for release 0.5.0
+
+Commit 11ac463d, with peer reads, the SSD tier and relays. The two runs shared 28 cores with each other, the simulation and the check from outside, at load averages of up to 235.
+Neither had a violation or a hang. About a seventh of the commits failed, under the faults and that load.
+
+| `porthold bench`, with `--set duration=30m` | Fault actions | Queries checked | Commits checked | Misses served by the SSD, a peer and a fetch |
+|---|---|---|---|---|
+| `chaos-tiers --seed 41` | 1,499 | 8,399,332 | 19,868,831 | 46%, 34%, 16% |
+| `chaos-tiers-shared-memory --seed 42` | 1,570, and 6,239 killed readers | 48,272,300 | 20,015,686 | 27%, 57%, 14% |
+
+The simulation ran the 100,000 seeds from 1000100000, which all have every tier, on the same commit. None failed.

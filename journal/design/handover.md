@@ -74,7 +74,7 @@ the pages of one that becomes ready. Without that, the regression test loses 206
 
 ## Measurements
 
-The figures in `docs/replacement.md` are from before the demotion, on an idle 32-vCPU AMD EPYC with up to 1.5 cores of steal time. They did not alternate with `peer_reads = false`, and covered 10 s after the kill, not a minute.
+The figures in `docs/guide/replacement.md` are from before the demotion, on an idle 32-vCPU AMD EPYC with up to 1.5 cores of steal time. They did not alternate with `peer_reads = false`, and covered 10 s after the kill, not a minute.
 
 - **A zone's loss.** The eight survivors loaded 24,000 to 25,000 pages from the lists within the first second, and demand reads fetched the rest. Fetches fell from about 32,000 in that second to under 2,000 in the next.
 - **Random routing** had a p50 of 9 ms and a p99 of 20 to 36 ms before any fault, at 1 ms of CPU a query on replicas of one core. So it says nothing about the replacement, except that no query failed.
@@ -92,5 +92,5 @@ The replicas kept 11 cores busy, and had a p50 of 6 to 14 ms before the restart.
 Most of the rest must have gone past peers that were bypassed as silent or distant. An earlier build gave 1.40, with no failure from 2 s on, on a busy Intel machine where the replicas used 9 cores, and 1.86 to 2.31 when that was busier.
 So the ratio follows the replicas' wait for a CPU, and not the membership. One idea was not built: a longer hedge delay while the page service refuses or queues fetches, when a second fetch costs most.
 
-Two later pairs of runs alternated with `peer_reads = false`, after the minimum hedge delay had gone from 2 to 5 ms. [The manual](../../docs/replacement.md#measurements) has them. Peers saved 26 to 37% of the fetches and
+Two later pairs of runs alternated with `peer_reads = false`, after the minimum hedge delay had gone from 2 to 5 ms. `docs/replacement.md` of commit c48d2623 has them. Peers saved 26 to 37% of the fetches and
 ended the failures a second sooner, but 1.2 to 2.2 times as many queries failed, and the later p99 was 2.6 to 4.2 times as high. They stay on, because a working set above one cache has no other remedy for Redis clients.

@@ -6,6 +6,7 @@ client and checker, on separate machines.
 
 **Result: no acknowledged commit was lost and no answer was wrong.** One run was inconclusive through
 the checker's own fault, and was repeated. The [final runs](#final-runs) were on commit `6f69f57`, after the last fix.
+[The release check of 0.5.0](#the-release-check-of-050) is at the end.
 
 ## Promises, and how each is checked
 
@@ -188,13 +189,13 @@ last finding below.
 
 | Finding | Action |
 |---|---|
-| `init --candidates 1` does not make `primary` a candidate. After one failover, the deployment in `docs/operations.md` has no node that takes over | The page now says to set it |
+| `init --candidates 1` does not make `primary` a candidate. After one failover, the deployment in `docs/guide/` has no node that takes over | The page now says to set it |
 | A disk that is copied back without `sync` counts as intact until the next power loss | The page now says to sync it |
 | The page promised `OVERLOADED` before a log disk fills. If another program fills it at once, the node can become `failed` first | The page now says so |
-| One full log disk stopped all commits in run 5, although two nodes had space | Open. `docs/log-service.md` states this rule |
+| One full log disk stopped all commits in run 5, although two nodes had space | Open. `docs/internals/log-service.md` states this rule |
 | A replica that is cut off from the log, but not from the page service, took 0.5 s for many reads. That is the half of its timeout that a miss gives to the log. Why those misses asked the log was not established | Open. It costs time only |
 | With every compute restarted, commits resumed 2.7 s after the plain replica served again. Loading the 4 million commit ids is the likely cause | Open. A running candidate already holds them |
-| A timed-out `porthold_wait` or `porthold_execute` gives `SQLITE_ERROR`, which `docs/sqlite.md` did not list | The page now lists it. See [changed-tests.md](changed-tests.md) |
+| A timed-out `porthold_wait` or `porthold_execute` gives `SQLITE_ERROR`, which `docs/guide/sqlite.md` did not list | The page now lists it. See [changed-tests.md](changed-tests.md) |
 
 ## Review of five changed fault tests in `porthold-log`
 
@@ -208,3 +209,60 @@ last finding below.
 
 `two_streams_of_one_writer_append_each_record_once` also got the long timeout. It injects no fault, and its
 assertions are unchanged.
+
+## The release check of 0.5.0
+
+Commit `11ac463d`, with `tests/independent/run-all-tiers SEED 120` on 28 cores of one shared VM. Its load average was 160 to 300, so
+the rates are low and timings mean nothing. **No run had a violation, but two of the twelve failed for other reasons.**
+
+Reads and commits are those of the history that survives the restore. Those of the lost phase are checked too. The other columns
+cover the whole run, and the columns from "SSD" to "Rolled forward" count the misses that each source served.
+
+| Seed | Workload | Result | Reads | Commits | Faults | SSD | Peer | Previous owner | Fetched | Rolled forward | MB relayed |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 21 | `page` | Passed | 63,552 | 9,270 | 303 | 19,752 | 59,771 | 6,813 | 76,047 | 2,044 | 98 |
+| 21 | `sql` | **Failed** | 26,494 | 1,231 | 278 | | | | | | |
+| 22 | `page` | Passed | 68,763 | 8,712 | 297 | 18,109 | 61,301 | 8,311 | 74,265 | 1,958 | 90 |
+| 22 | `sql` | Passed | 12,786 | 422 | 302 | 5,716 | 17,867 | 5,933 | 25,686 | 76 | 281 |
+| 23 | `page` | Passed | 111,419 | 22,048 | 303 | 39,251 | 127,928 | 11,318 | 110,998 | 7,154 | 188 |
+| 23 | `sql` | **Failed** | 22,771 | 839 | 315 | 11,692 | 40,729 | 8,552 | 38,470 | 123 | 259 |
+| 24 | `page` | Passed | 127,021 | 23,702 | 314 | 49,568 | 144,962 | 9,454 | 121,029 | 4,756 | 173 |
+| 24 | `sql` | Passed | 26,793 | 1,072 | 304 | 18,340 | 47,178 | 8,405 | 41,240 | 100 | 249 |
+| 21, after the fix below | `page` | Passed | 107,115 | 17,754 | 324 | 48,080 | 124,421 | 10,162 | 108,672 | 5,340 | 169 |
+| 21, after it | `sql` | Passed | 22,325 | 709 | 324 | 14,358 | 35,605 | 7,484 | 33,749 | 72 | 263 |
+| 25, after it | `page` | Passed | 171,867 | 33,460 | 327 | 78,764 | 210,212 | 11,581 | 145,535 | 7,317 | 249 |
+| 25, after it | `sql` | Passed | 33,171 | 1,356 | 319 | 25,536 | 60,185 | 8,732 | 41,967 | 107 | 249 |
+
+**Seed 21 of `sql` deadlocked in the check's own faults.** A wiped page node was not ready after 90 s, because a lag fault had stopped
+its ingest. The wipe held that node's lock. A restart of every node held the replicas' locks and waited for it, and the lag fault
+waited for the replicas' locks before it would end. Restarts now lock the page nodes first. No fault, limit or check changed.
+The run's counters were lost. Its cluster was started again from its directories and read back, and both histories passed every check.
+
+**Seed 23 of `sql` had no embedded write before the restore,** which the check requires. Both takeovers of that time failed: one lost to
+a concurrent `promote`, and the other met a log with two recovering nodes. The check is unchanged. An embedded primary lives for
+2 to 3 s, so it is the least tested writer: the surviving histories of the five completed runs have 4 to 102 of its commits.
+
+`tests/independent/run`, `directed.py` and the new `failure_budget.py` passed. Each of the last one's five checks reported a violation when
+its fault was left out, or its import was altered. Its first run failed because it expected Redis's `WRONGPASS` for an old token,
+where the protocol reference says `NOAUTH`. `fleet.py`, `forgotten_ids.py` and `backed_up_ids.py` were not run.
+
+### A limit on threads
+
+`11ac463d` handles the failure of two calls that start a thread. To test it, one node was forbidden new threads with `RLIMIT_NPROC`, before
+or during 45 s of transfers and reads, and again after each restart. It then got `SIGTERM`. The eight runs had 27,461 commits and
+134,396 checked balances, including a final read of cold caches. None was lost or wrong.
+
+| Node | Aborts under load, if limited while idle | If limited while busy | At `SIGTERM` |
+|---|---|---|---|
+| The primary, with an SSD tier | 5 | 3 | Aborts |
+| A replica with an SSD tier | 6 | 0 | Aborts |
+| A log node | 0 | 0 | Aborts |
+| A page node | 0 | 0 | Aborts |
+
+### Open findings
+
+| Finding | Cause | Script |
+|---|---|---|
+| Every kind of node can still abort at a limit on threads | Tokio's `spawn_blocking` panics if its pool is empty and no thread can start. Idle threads end after 10 s. The page node's `Follower::new` also calls `thread::spawn`, which was only read | `thread_limit_aborts_node` |
+| At that limit, opening embedded SQLite aborts the application | `run_outside_runtime` calls `Scope::spawn` | `thread_limit_aborts_sqlite_open` |
+| An open with `takeover=1` that loses to another promotion is told to add `takeover=1` | `acquire_primary_role` has one message for both modes | `lost_takeover_advises_takeover` |

@@ -92,3 +92,33 @@ that worker took 0.37 core instead of 0.46 on the leader, and 0.19 to 0.22 inste
 
 Pinned workers now [poll between rounds](serving-path-packets.md). In that comparison only the replica is pinned. Three runs of 08cc4ff1 on a busy Zen 4 machine, under `chrt -r`, had 924 to 1,079 untagged and 845 to 1,065 tagged, against
 508 to 696 for Valkey. Valkey is much slower there than on the quiet machine, so this does not replace the table.
+
+## The main job at 170,000 queries/s and more
+
+A trace of the sockets' sends and receives, on a busy Zen 4 machine under `chrt -r`, gives the means of a round. Tracing inflates them.
+
+| Part | us |
+|---|---|
+| From the replica's send to its receive | 345 |
+| Of that, from the leader's receive to its reply | 175 |
+| Of that, from the leader's send to the follower's answer | 112 |
+| Of that, in the follower | 8 |
+
+So a round mostly waits for two busy workers to poll their sockets. The leader's one worker sends 43,000 packets a second. A sixth of the groups then wait for replay.
+512 sessions allow a mean of 2.9 ms at 175,000 queries/s. Fetches take about 0.75 ms of that and the log's end about 0.55, which leaves 0.4 ms for each step. So the length of a step matters more than with `MIN`.
+
+[`latest-knobs.diff`](../../experiments/serving-path/latest-knobs.diff) rotates variants within a run of `sweep.py`. The Zen 3 machine ran nothing else, but its host withheld 1.1 to 1.5 cores, which decided the p99. Each figure is the median second's p50 in ms, beside that of the unchanged code in the same run.
+
+| Variant | Zen 3, 180,000/s | Zen 4 |
+|---|---|---|
+| **A batch is not held once it has 16 requests** (f06176fa, only for a batch with a `LATEST` read) | 2.29 against 2.68, with polling from batches of 4 | 1.75, 1.56 and 1.70 against 1.90, 1.85 and 1.85, at 170,000, 190,000 and 210,000/s |
+| Every hold ends after 100 us | 2.03 against 2.50, with the same polling. It sends 44% more packets | |
+| Both ends poll from batches of 4 | 2.66 against 2.68, and 4.08 against 2.50 | |
+| With that, the time slice ends after a `LATEST` read, and four rounds are in flight | 2.60 against 2.68 | |
+| One round in flight; time slices of 80 us; no hold of the replies of misses | 2.56, 2.74 and 2.59 against 2.50 | |
+
+The first sends 14 to 24% more packets, so **it costs capacity where the processor binds**. Three alternating pairs of overloaded runs on Zen 4 served 222,000 to 223,000 queries/s with it, and 226,000 to 234,000 without.
+In an earlier run, on a busier machine, it served 214,000 against 205,000. I kept it because the goal is a latency below saturation. Its effect on the p99 is not measured.
+Without `LATEST`, a limit of 24 requests and shorter holds gained nothing.
+
+What stands in the way is the number of busy workers that a round passes: the replica's twice, and the leader's twice. A thread of the leader for these requests alone would save about 0.15 ms, and needs a core.

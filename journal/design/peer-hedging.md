@@ -49,10 +49,10 @@ and is then bypassed and probed. It bypasses its owners too. Neither applies whi
 ## On an idle machine
 
 `mass-restart` at full size and commit 132fe875 made 1.20 fetches a distinct page against 2.43 without peers, and no query failed from 3 s on. `fleet-cache` with peers alone made 0.008 fetches a query, also 2 GiB behind, where it had made 0.071 on a machine that stalled.
-The manual has [both](../../docs/fleet-cache.md#measurements) [tables](../../docs/replacement.md#measurements). Peers still failed more queries in the first 3 s, when the replicas' 14 cores were saturated.
+The manual of commit 26a29a92 has both tables. Peers still failed more queries in the first 3 s, when the replicas' 14 cores were saturated.
 The backlog rule could bypass them there, if late fetches alone did not count as congestion. It would trade fetches for failures, and was not tried.
 
-That run also failed 42,000 queries in its first 10 s, while the primary was cold too, and the run without peers 170. The cause was not established. It predates a2f80f31. After that commit, at an eighth of the rates with ten replicas,
+That run also failed 42,000 queries in its first 10 s, while the primary was cold too, and the run without peers 170. The cause was [the machine](cold-fleet-start.md#the-warm-ups-failures-are-the-machines). It predates a2f80f31. After that commit, at an eighth of the rates with ten replicas,
 63 queries failed in those seconds with peers and 1,605 without.
 
 **A wrong guess.** The first second after a restart seemed to be lost in waits for connections, whose hedge delay grows with the slow fetches. Limiting that wait to the minimum delay (6edc7df4) failed 450 queries against 213 in one simultaneous pair of runs, and was reverted.

@@ -74,6 +74,17 @@ A frame now has its sender's clock. The owner takes the fastest frame so far to 
 
 ## Polling
 
-A worker that receives over 4,000 frames a second from its peers could poll for 300 us after each, and offer its core to other threads meanwhile. That removes the sleeps, the wake-ups that senders pay for, and the delay's timer,
-and uses the rest of each worker's core. Commit 3501b516 builds it, and 88340447 reverts it, because the only runs were on a machine that had 2 to 4 cores withheld and other load, where p99 was 225 ms without it and 227 with it.
-It is the most promising next step: compare 89f98d9c with 88340447 on an idle machine.
+A worker that receives over 4,000 frames a second from its peers polls for 600 us after each, and offers its core to other threads meanwhile. It stops for up to a second once those threads keep the core.
+That removes the sleeps and the wake-ups that senders pay for, and uses the rest of each worker's core. `scattered-steps` with random replicas, one valid run each on an idle machine:
+
+| Queries/s | Polling | Query p50, p99, ms | Cores | Sleeps a second | Median injected delay, us |
+|---|---|---|---|---|---|
+| 16,000 | No, at 132fe875 | 9.4, 19.5 | 12.5 | 26,000 | 400 |
+| | Yes | 5.3, 12.2 | 15.5 | 9,000 | 280 |
+| 8,000 | No | 6.7, 13.2 | 9.6 | 54,000 | 360 |
+| | Yes | 4.4, 10.6 | 14.7 | 32,000 | 280 |
+| 5,300 | Yes | 4.7, 10.6 | 12.1 | 31,000 | 280 |
+
+**A part of the gain is the benchmark's.** A polling thread delivers the injected delay on time, which is 0.6 to 0.9 ms of the median's 2.3 to 4.1. It is on (bd59fd19), since it takes only idle cores. It is off under a CPU quota, where it would spend time that is not idle. That cost was not measured.
+
+The goal of 10 ms is still missed. A step now takes 0.52 ms, so twelve take 6.3, and at the lower rates 3 to 6% of the queries also make a fetch of up to 5 ms, because the working set drifts.

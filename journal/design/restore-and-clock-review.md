@@ -36,7 +36,7 @@ the leader: only then does a follower forward it.
 | Such a cluster then refused every read, but stayed ready | Fixed with this entry |
 | `CHECKLSN 3 77` passed after an import. The target's own log reached past 77, and a page that had returned to zeros was not in the backup | Fixed in a2235ba |
 | The importer's clock alone expired the ids of a version 1 backup. An hour behind, a resend paid twice | Fixed in a2235ba |
-| Unmarked disks that went back from one restore to an earlier one acknowledged commits, although both page copies remembered more | Fixed in b00c6aa. The remainder is in `docs/promises.md` |
+| Unmarked disks that went back from one restore to an earlier one acknowledged commits, although both page copies remembered more | Fixed in b00c6aa. The remainder is in `docs/reference/promises.md` |
 | A primary's clock alone expired a pin of an old release, which has no running time | Fixed with this entry: the log leader's clock must agree. Deriving a TTL at the upgrade would trust one clock too |
 | The `record` fuzz target would have re-encoded imported ids as a commit | Fixed with this entry |
 | 10 of 1,645 interrupted Python calls raised SQLite's own `interrupted` after their commit | Documented. The interrupt arrives after the function has returned |

@@ -1,6 +1,6 @@
 # Reverted memory, and two old log disks
 
-Both were caveats in `docs/promises.md`. One gap was closed, and the rest cannot be.
+Both were caveats in `docs/reference/promises.md`. One gap was closed, and the rest cannot be.
 
 ## Fixed: a follower kept its evidence to itself
 

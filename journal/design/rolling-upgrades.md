@@ -57,7 +57,33 @@ The aim was at most 10% more fetches, and **it is missed** when three restarts o
 prewarmed or took over 185,000 pages, against 14,000 in the baseline, which exceeds the whole rise. Those pages come from the other replica. [Half of the rise](../leads/tester-rotation.md#why-restarts-raise-fetches) had another cause, which is fixed.
 
 The last row's second load run, which began after the changes had ended, failed 40,651 of 399,454 queries and 8,765 commits. Its generator was 1.6 s late at p99, and no
-node logged an error, so the shared machine is the likely cause. The other runs failed nothing. The full rate has not been run.
+node logged an error, so the shared machine is the likely cause. The other runs failed nothing.
+
+### At the full rate
+
+At 40cf41d6, on an idle 32-vCPU machine. The baseline and the test ran at once, on 16 cores each, with `--commit-rate 30000 --query-rate 10000 --cache-size 512MiB --timeout 5s --warmup-seconds 20 --duration 65s`.
+No request failed, of 1,698,953 queries and 2,551,724 commits in each run. The harness marked the three tests and the first baseline invalid, and the script did not print why.
+
+| Pair | Changes took | Query p99, ms | Longest pause of commits, ms | Baseline's fetches | Rise, as counted | With the lost counts |
+|---|---|---|---|---|---|---|
+| 1 | 57 s | 15, 31 | 85 | 4,475,645 | 7.6% | 12% |
+| 2 | 56 s | 13, 29 | 115 | 4,464,364 | 8.4% | 12% |
+| 3 | 55 s | 13, 27 | 230 | 4,465,446 | 7.5% | 11% |
+
+The counted rise looked like a pass. But a page node's restart loses its count since the last sample: the timeline had seconds of 4,000 fetches among seconds of 75,000. The last column interpolates those.
+The script now takes the larger of the page nodes' and the computes' count for each second.
+
+**So the goal is still missed, by one or two points,** with four restarts of every node in one minute. Each round costs about 130,000 fetches, or two seconds of the usual load, and the rise is all the replicas'.
+The working set exceeds both caches together, so while one replica is down the other serves all keys from half of the memory, and the handover evicts its own pages. Skipping the handover before a restart that keeps its shared memory
+might save a part, but a stopping node cannot know that it will return. That was not built.
+
+## An old node that starts during `finalize`
+
+It passed the check, and kept its connections. A connection now remembers its peer's versions, and every read and write fails once the cluster version exceeds them. That also disconnects the programs that `--force` ignores.
+Closing every connection of the old version instead would also have closed those between new nodes, all at once.
+
+`finalize` reaches the nodes one by one, so a node that it has not reached yet can still forward a new record. The old build then refuses it as "malformed record of kind", and applies nothing. A first phase that
+disconnects old builds everywhere would close that interval, and belongs to the first release that adds a kind of record.
 
 ## Limits
 

@@ -35,7 +35,7 @@ otherwise slow production down silently. Turn it on for tests and benchmarks. `p
 
 ## Check
 
-The deployment and the rolling upgrade of `docs/operations.md` were run once with three loopback addresses as the
+The deployment and the rolling upgrade of `docs/guide/` were run once with three loopback addresses as the
 hosts, TLS on, and one binary. `redis-cli`, redis-py with host name checking, and `curl` accepted the certificate.
 One client committed throughout the restart of all eight nodes: the sum was exact after 881 commits, the longest
 gap was 0.49 s (during a log node's restart), and no log held the token. The systemd and Prometheus examples were not run.

@@ -1,9 +1,260 @@
-# Forty and 200 replicas on separate machines
+# Twelve, forty and 200 replicas on separate machines
 
-The aim is 30,000 commits/s, and 10,000 queries/s on each of 40 replicas. In the fourth attempt the mass restart ends within 5 s. The latency
+[Release 0.5.0](#release-050) has twelve and forty replicas, and the section after it twelve. The rest concerns forty and 200, on older code.
+
+The aim there is 30,000 commits/s, and 10,000 queries/s on each of 40 replicas. In the fourth attempt the mass restart ends within 5 s. The latency
 targets, the loss of the primary and 200 replicas are still missed, and **every run of 40 was void** by the rule for steal time. The third
 attempt first carried both rates. The first two did not and blamed the network, wrongly: the causes were whole-page fetches on
 the primary, the log's fan-out, and appends that moved in convoys. No checked run of any attempt had a wrong answer. Each figure is from one run.
+
+## Release 0.5.0
+
+### The questions
+
+Only separate machines give a peer read a network round trip, and carry 400,000 queries/s on forty replicas. On commit 7856e37b:
+
+1. Do the twelve replicas of [the first pass](#twelve-replicas-in-three-zones) still meet their targets, and are the defaults slower than the features off? Three changes have only run on one machine:
+   the handover's window follows the round trip, busy workers poll for peer frames, and a cold fleet asks no owner for 2 s.
+2. Forty replicas with 10,000 queries/s each, through the client library and with peer reads on, restart cold under 2 GiB of lag. Do under 0.01% of the queries fail from 5 s on, and do commits keep their rate?
+
+### Twelve replicas
+
+The [method](#method) is the first pass's, and is **scaled down** in the same way: 5,000 queries/s a replica, and caches of 512 MiB. The primary's machine had 8 cores and every other one 5.
+Of 48 machines, the 34 with the least steal time in a 10 s test were kept. None was replaced, and no run was repeated. This is `zones.toml`:
+
+```toml
+[workload]
+generator = "payments"
+interface = "client"
+commits_per_second = 30_000
+queries_per_second = 5_000
+commit_batch_interval = "10ms"
+load_threads = 1
+latency_limit = "25ms"
+warmup = "35s"
+duration = "15s"
+
+[[workload.phase]]
+until = "3s"
+queries_per_second = 1_000
+```
+
+The runs checked 49 million queries, with no violation. None is `valid`. Steal time is in cores, as the mean and the worst of a role's machines.
+Failures are those of the measured time, and then those of the whole run.
+
+| Run | Routing | Fetches a query | Peer reads | Query p50, p99, p99.9, ms | Over 25 ms, % | Failed queries | Replica's CPU, us a query | Commit p99, ms | Failed commits | Steal: primary | Log | Page | Replica | Load |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Off | 0.549 | 0.00 | 10.6, 72.9, 102 | 16 | 0; 0 | 85 | 51 | 0; 5,228 | 1.3 | 0.3, 0.7 | 0.7, 2.0 | 0.5, 2.0 | 0.9, 2.8 |
+| 2 | Defaults | 0.039 | 0.71 | 9.5, 42.5, 72 | 4 | 0; 0 | 98 | 37 | 0; 0 | 0.2 | 0.1, 0.3 | 0.7, 2.1 | 0.4, 1.2 | 0.6, 1.6 |
+| 3 | Affinity | 0.018 | 0.01 | 8.8, 42.3, 70 | 5 | 0; 0 | 73 | 34 | 0; 806 | 0.7 | 0.3, 0.7 | 0.3, 0.8 | 0.3, 0.8 | 0.5, 1.9 |
+| 4 | Peers alone | 0.076 | 0.68 | 9.5, 64.3, 107 | 14 | 0; 0 | 80 | 37 | 0; 0 | 0.6 | 0.4, 0.6 | 0.4, 0.6 | 0.5, 1.8 | 0.5, 1.7 |
+| 5 | Off | 0.551 | 0.00 | 14.2, 206.6, 293 | 29 | 0; 0 | 86 | 80 | 0; 0 | 0.2 | 0.7, 1.4 | 0.4, 1.4 | 0.6, 1.4 | 1.2, 2.9 |
+| 6 | Defaults | 0.064 | 0.67 | 8.6, 40.2, 62 | 3 | 0; 0 | 93 | 488 | 1,625; 1,625 | 3.3 | 1.1, 2.7 | 0.2, 0.8 | 0.5, 1.5 | 0.5, 1.4 |
+| 7 | Affinity | 0.020 | 0.01 | 9.2, 55.0, 81 | 8 | 0; 0 | 72 | 40 | 0; 8,569 | 0.3 | 0.8, 1.4 | 0.3, 0.9 | 0.3, 1.3 | 0.7, 1.6 |
+| 8 | Peers alone | 0.045 | 0.71 | 8.5, 61.2, 102 | 9 | 0; 0 | 77 | 38 | 0; 0 | 0.2 | 0.2, 0.3 | 0.3, 0.8 | 0.4, 1.6 | 0.5, 1.4 |
+| 9 | Off | 0.555 | 0.00 | 10.0, 44.1, 89 | 7 | 0; 0 | 87 | 54 | 0; 0 | 0.2 | 1.0, 2.0 | 0.9, 1.6 | 0.4, 1.1 | 0.7, 1.5 |
+| 10 | Defaults | 0.075 | 0.72 | 10.1, 75.6, 203 | 8 | 0; 0 | 95 | 68 | 0; 0 | 1.2 | 0.7, 1.1 | 0.4, 1.3 | 0.6, 2.1 | 0.7, 2.1 |
+| 11 | Affinity | 0.030 | 0.02 | 11.7, 59.5, 137 | 14 | 0; 773 | 75 | 43 | 0; 0 | 0.8 | 0.4, 0.9 | 0.2, 0.5 | 0.6, 1.5 | 0.8, 1.8 |
+| 12 | Peers alone | 0.124 | 0.60 | 9.3, 621.6, 1000 | 24 | 5,843; 5,843 | 82 | 68 | 0; 184 | 1.6 | 0.4, 0.5 | 0.4, 0.9 | 0.8, 2.9 | 0.4, 1.2 |
+| 13 | Affinity, faults | 0.051 | 0.14 | 10.8, 81.2, 181 | 14 | 0; 0 | 76 | 1000 | 39,906; 40,044 | 1.3 | 0.7, 1.0 | 0.4, 0.9 | 0.6, 1.7 | 0.7, 1.1 |
+| 14 | Affinity, SSD | 0.046 | 0.09 | 10.7, 99.5, 213 | 14 | 0; 5,805 | 96 | 76 | 0; 0 | 1.2 | 1.1, 1.6 | 0.5, 1.0 | 0.7, 1.9 | 0.7, 1.5 |
+
+- **Affinity meets its target.** The page service gets 3.3, 3.6 and 5.4% of the fetches of that round's run with the features off. The defaults leave 7 to 14%, and peers alone 8 to 22%.
+- **The defaults were faster than off in two rounds, and slower in the third.** Their p99 is 0.58, 0.19 and **1.71** times that of off, and their p50 0.90, 0.61 and **1.01** times.
+  Off alone varies by a factor of 4.7, and in each round the slower run is the one whose worst load machine lost more time. So these runs show no slowdown that repeats, and cannot exclude a small one.
+  With the first pass, the defaults' p99 is lower in six of eight pairs. They cost the replicas 8 to 15% more CPU time.
+- **Polling on busy workers was not measured by itself.** A replica used about half a core here, and the machines differ from the first pass's.
+- **Run 12's failures are all timeouts on `replica-5`,** whose machine lost 2.9 of its 5 cores. With peers alone a session stays on its home replica. Seven of the twelve replicas had a p99 of 15 to 22 ms.
+  In run 10 two replicas lost over 2 cores each, and the client library moved about 75 and 95% of their queries to the others.
+- Run 6's commits failed within 2 s. In that run the primary's machine lost 3.3 cores and one log node's 2.7. The queries that failed in the warm-up of runs 11 and 14 did so while load machines lost about 3 cores.
+  The commits that failed in a warm-up were not investigated.
+
+| Fault | Run | Seconds | Queries | Failed | p99 of the median and the worst second, ms | Fetches a query | Failed commits | Steal: primary | Replica |
+|---|---|---|---|---|---|---|---|---|---|
+| None yet | 13 | 35 to 40 | 300,374 | 0 | 38, 60 | 0.023 | 0 | 3.2 | 0.6, 1.8 |
+| Every replica is replaced | 13 | 40 to 89 | 2,940,645 | 0 | 69, 161 | 0.048 | 0 | 1.9 | 0.7, 1.6 |
+| Zone C is cut off | 13 | 95 to 116 | 1,259,748 | 0 | 50, 102 | 0.067 | 0 | 0.9 | 0.4, 1.7 |
+| It has returned | 13 | 116 to 126 | 600,625 | 0 | 80, 131 | 0.014 | 0 | 0.4 | 0.7, 2.1 |
+| Zone A, with the primary, is cut off | 13 | 131 to 152 | 1,259,467 | 0 | 79, 274 | 0.094 | **38,119**, within 2 s | 0.0 | 0.5, 2.7 |
+| It has returned | 13 | 152 to 162 | 600,765 | 0 | 65, 204 | 0.048 | **1,787**, within 2 s | 0.7 | 0.7, 2.4 |
+| None yet | 14 | 35 to 42 | 420,208 | 0 | 89, 130 | 0.038 | 0 | 0.1 | 0.6, 2.0 |
+| A replica loses power | 14 | 42 to 52 | 600,418 | 0 | 62, 91 | 0.068 | 0 | 0.7 | 0.7, 2.1 |
+| | 14 | 52 to 62 | 598,953 | 0 | 145, 255 | 0.055 | 0 | 2.2 | 0.8, 2.3 |
+| Another one | 14 | 63 to 73 | 601,147 | 0 | 39, 92 | 0.042 | 0 | 2.0 | 0.6, 1.7 |
+| | 14 | 73 to 80 | 420,366 | 0 | 68, 75 | 0.015 | 0 | 0.7 | 0.7, 2.0 |
+
+No query failed in the seconds between these rows either. Why commits failed after zone A had returned was not investigated.
+
+**The handover no longer times out.** A stopping replica exited after 0.6 s at the median and 1.2 s at worst, and none reached `handover_timeout`, against 7 or 8 of twelve before.
+A receiver loaded a list of over 10,000 pages at 7,900 to 18,800 pages a second, which is still below the 25,600 that the window aims for.
+
+In run 14 the tiers served 0.2 reads a query. After the power losses they recovered 29,332 and 34,613 pages, and replayed the log that they had missed in 0.7 and 0.4 s.
+58 of their 545,000 reads failed, and became misses. One replica found its `hot-pages` file empty, and ignored it with a warning.
+
+### Forty replicas
+
+The run was to start only once `porthold bench mass-restart` held on one machine. Two attempts beside other tests, at load averages of 172 and 82, did not: the first timed out, and in the second 43% of the queries failed
+before the restart and 33% from 5 s after it. Once that machine was nearly idle, it held: 12,486 queries failed in the first 4 s, none later, and no commit failed.
+
+Commit 11ac463d, with TLS, 16 shards, 390 million pages and caches of 4 GiB. The primary, the 3 log nodes and the 40 replicas had machines of 8 cores, and the 32 page nodes had 3. A replica ran on four cores, and its share of the load on the other four.
+Each session stayed on its machine's replica, so the client library's routing was not used. Of 86 machines, the 76 with the least steal time in a 10 s test were kept. No run was repeated or left out.
+
+A script on each machine sent its replica `SIGKILL` at 45 s, and started it with `--cold`. The median replica was ready 0.1 s later, and the slowest after 0.9 s.
+
+```toml
+[workload]
+generator = "payments"
+interface = "client"
+commits_per_second = 30_000
+queries_per_second = 10_000
+commit_batch_interval = "10ms"
+load_threads = 2
+latency_limit = "25ms"
+warmup = "20s"
+duration = "60s"
+
+[[workload.phase]]
+until = "5s"
+queries_per_second = 1_000
+
+[[workload.phase]]
+from = "45s"
+until = "50s"
+queries_per_second = 10_000
+
+[[fault]]
+at = "30s"
+action = "lag"
+bytes = "2GiB"
+```
+
+Each run checked 30 million requests, with no violation. Steal time is in cores, as the mean and the worst of a role's machines.
+
+| Run | Peer reads | Fetches, peer reads a query | Query p50, p99, ms | Replica's CPU, us a query | Commit p99, ms | Steal: primary | Log | Page | Replica |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | On | 0.75, 0.84 | 2.4, 1,000 | 156 | 1,000 | 0.1 | 1.3, 3.0 | 0.1, 0.5 | 0.6, 3.5 |
+| 2 | Off | 1.16, 0 | 1.6, 466 | 131 | 256 | 0.0 | 0.7, 1.8 | 0.2, 0.9 | 0.5, 2.9 |
+| 3 | On | 0.76, 0.80 | 2.7, 613 | 150 | 382 | 0.4 | 0.3, 0.4 | 0.2, 1.0 | 0.6, 2.0 |
+
+| Failed queries, and failed commits | Queries | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Warm-up, to 20 s | | 122,299; 4,552 | 1,642; 1,346 | 58,581; 0 |
+| Caught up, to 30 s | 4 million | 0; 0 | 13,995; 0 | 0; 0 |
+| 2 GiB behind, to 45 s | 6 million | 90,111; 16,344 | 12; 0 | 17,990; 0 |
+| The restart's first 5 s | 2 million | 115,366; 3,651 | 29,429; 0 | 118,204; 0 |
+| From 5 s on, to 80 s | 12 million | **139,477; 6,209** | 321; 0 | **33,035**; 2 |
+
+**The target is missed with peer reads, and met without.** In run 1, three quarters of the failed queries were on one replica, whose host withheld 3.5 cores on average. In run 3, four replicas had 84% of them.
+Steal time does not explain it all: run 2 had replicas that lost 3 to 5 cores too, and both runs with peers also failed tens of thousands of queries when the rate rose tenfold in the warm-up.
+
+The cause was not measured. The likely one is that a peer read costs a replica's machine CPU time at both ends, and here also in the tunnels that carry its pages, so a starved replica has no slack left. It is the same pattern
+as on [one machine](cold-fleet-start.md#what-stands-in-the-way). The rule that serving peers never starves a replica's own queries therefore needs another look, with a replica whose CPU is limited.
+
+**The default stays on.** Without peers, queries of 5 to 12 steps through a Redis client, an attached process or SQL have a p99 of 60 ms instead of 14. That is a trade-off between two workloads, and not a win overall.
+
+## Twelve replicas in three zones
+
+### The question
+
+On one machine a peer read costs no network round trip, peers share their cores, and neither a partition nor a power loss is real. With a machine
+for each node: does affinity still cut the fetches to a tenth, are the defaults no slower than the features off, and do under 0.01% of the queries fail
+while every replica is replaced, a zone is cut off, or a replica with an SSD tier loses power?
+
+### Method
+
+Commit b0706209, with TLS, 30,000 commits/s, fetches of 1 to 5 ms and the client library. **It is scaled down from `fleet-cache`:** 5,000 queries/s a replica
+instead of 15,000, since every step now crosses two tunnels, and caches of 512 MiB. With 1.6 million pages, queries read 2.69 GB, which is five caches.
+Every run has a new database, and 35 s of warm-up before 15 s are measured. The fault runs are longer.
+
+| Role | Machines | In each of the zones A, B and C |
+|---|---|---|
+| Primary | 1 with 8 cores | Only in A |
+| Log | 3 with 4 or 5 cores | One |
+| Page | 6 with 3 to 5 cores | Two. The two copies of each of the three shards are in different zones |
+| Replica | 12 with 5 cores, of which `taskset` gives it 4 | Four |
+| Load | 12 with 3 to 5 cores | None. They stay with the zones that are not cut off, so every query counts |
+
+```sh
+porthold bench zones.toml --cluster cluster.toml --seed RUN --share I/12 --coordinator LOAD0:7000 --set ROUTING
+```
+
+`zones.toml` is the `payments` generator with those rates, `commit_batch_interval = "10ms"`, one load thread and `latency_limit = "25ms"`.
+
+| Routing | `peer_reads` | `ROUTING` |
+|---|---|---|
+| Off | `false` | `keyless=true` |
+| Defaults | `true` | `keyless=true` |
+| Affinity | `true` | `affinity=true` |
+| Peers alone | `true` | None: each session stays on its home replica |
+| Off, home replica | `false` | None |
+
+Runs 1 to 3 used the first 34 machines. Then 22 more were started, and the 34 with the least steal time in a 10 s test of sleeping and waking were kept. That helped only for a while:
+the machine of `replica-7` had 2% of steal time in the test, and later lost 3 of its 5 cores. The primary's machine lost 5 of 8 in runs 10 to 12, and was then replaced.
+Run 3 ran a busy loop at idle priority on every core, to avoid wake-ups by the host. It doubled the median latency, and was dropped.
+
+### Every run
+
+The runs checked 83 million queries, with no violation. None is `valid`, as on all such machines. Steal time is in cores, as the mean and the worst of a role's machines.
+Failed queries are those of the measured time, and then those of the whole run.
+
+| Run | Routing | Fetches a query | Peer reads | Query p50, p99, ms | Over 25 ms, % | Failed queries | Replica's CPU, us a query | Commit p99, ms | Failed commits | Steal: primary | Log | Page | Replica | Load |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Defaults | 0.265 | 0.43 | 13.8, 517.4 | 20 | 424; 14,713 | 122 | 78 | 0 | 0.5 | 0.4, 0.8 | 0.2, 0.4 | 1.2, 2.6 | 0.4, 1.7 |
+| 2 | Off | 0.540 | 0.00 | 14.9, 1000.4 | 26 | 30,166; 44,073 | 115 | 157 | 0 | 0.4 | 0.5, 1.0 | 0.3, 1.0 | 1.2, 2.7 | 0.5, 1.8 |
+| 3 | Defaults, idle loops | 0.157 | 0.58 | 28.3, 338.2 | 56 | 112; 1,676 | 112 | 89 | 0 | 0.5 | 0.3, 0.3 | 0.2, 0.2 | 0.7, 2.0 | 0.5, 1.0 |
+| 4 | Off | 0.555 | 0.00 | 13.0, 81.4 | 19 | 0; 0 | 99 | 49 | 0 | 0.7 | 0.6, 0.8 | 0.8, 1.6 | 0.6, 1.7 | 0.7, 2.6 |
+| 5 | Defaults | 0.041 | 0.72 | 13.0, 101.5 | 15 | 0; 0 | 108 | 56 | 0 | 0.5 | 0.8, 1.2 | 1.0, 2.3 | 0.6, 2.2 | 0.7, 2.9 |
+| 6 | Affinity | 0.022 | 0.01 | 11.5, 93.7 | 20 | 0; 2,396 | 83 | 62 | 0 | 0.8 | 0.6, 1.2 | 0.8, 1.7 | 0.7, 2.6 | 0.6, 2.4 |
+| 7 | Peers alone | 0.052 | 0.72 | 9.5, 117.5 | 14 | 0; 1,831 | 96 | 39 | 0 | 0.3 | 0.7, 0.8 | 0.5, 0.8 | 0.5, 2.4 | 0.4, 1.4 |
+| 8 | Affinity, faults | 0.035 | 0.14 | 12.2, 59.1 | 13 | 0; 0 | 87 | 122 | 0 | 1.7 | 0.5, 0.7 | 0.7, 1.4 | 0.7, 1.7 | 0.4, 0.9 |
+| 9 | Affinity, SSD | 0.034 | 0.09 | 11.0, 50.7 | 10 | 0; 0 | 110 | 149 | 0 | 1.1 | 0.9, 1.4 | 0.6, 1.0 | 0.5, 1.5 | 0.3, 0.9 |
+| 10 | Defaults, faults | 0.193 | 0.72 | 13.7, 76.0 | 16 | 0; 0 | 104 | 1053 | 2,574,041 | 4.9 | 0.8, 1.7 | 0.8, 1.3 | 0.9, 2.5 | 0.5, 1.5 |
+| 11 | Off | 0.547 | 0.00 | 11.0, 40.9 | 7 | 0; 0 | 104 | 1052 | 135,265 | 5.2 | 0.3, 0.6 | 1.6, 2.3 | 0.6, 2.4 | 0.4, 1.3 |
+| 12 | Defaults | 0.089 | 0.64 | 9.3, 32.4 | 2 | 0; 0 | 113 | 1052 | 180,007 | 5.2 | 0.3, 0.5 | 0.3, 0.6 | 0.7, 2.7 | 0.2, 0.5 |
+| 13 | Off | 0.538 | 0.00 | 11.8, 163.8 | 21 | 0; 0 | 93 | 58 | 0 | 0.0 | 0.7, 1.4 | 0.5, 1.1 | 0.9, 2.9 | 0.6, 1.9 |
+| 14 | Defaults | 0.148 | 0.65 | 10.0, 139.8 | 10 | 0; 0 | 116 | 51 | 0 | 0.2 | 0.4, 0.5 | 0.5, 1.0 | 0.9, 2.9 | 0.3, 1.9 |
+| 15 | Affinity | 0.026 | 0.01 | 13.1, 201.3 | 20 | 0; 592 | 92 | 57 | 0 | 1.1 | 0.3, 0.3 | 0.3, 0.9 | 1.0, 3.1 | 0.4, 1.8 |
+| 16 | Peers alone | 0.123 | 0.67 | 9.3, 546.3 | 27 | 1,452; 22,382 | 99 | 38 | 0 | 0.6 | 0.3, 0.4 | 0.2, 0.7 | 0.7, 3.2 | 0.2, 1.7 |
+| 17 | Off, home replica | 0.555 | 0.00 | 12.0, 523.0 | 32 | 113; 14,777 | 83 | 44 | 0 | 0.3 | 0.4, 0.9 | 0.3, 0.8 | 0.9, 3.2 | 0.3, 1.9 |
+| 18 | Off | 0.545 | 0.00 | 11.3, 492.8 | 16 | 702; 702 | 99 | 65 | 0 | 0.1 | 0.6, 0.8 | 0.5, 1.5 | 1.1, 2.8 | 0.4, 1.9 |
+| 19 | Defaults | 0.134 | 0.62 | 11.4, 171.1 | 16 | 0; 0 | 114 | 64 | 0 | 0.7 | 0.5, 0.9 | 0.4, 1.0 | 1.0, 2.9 | 0.5, 1.9 |
+| 20 | Affinity | 0.033 | 0.01 | 14.7, 359.4 | 30 | 118; 3,800 | 86 | 61 | 0 | 0.8 | 0.4, 0.8 | 0.6, 1.6 | 1.1, 3.2 | 0.6, 1.8 |
+| 21 | Peers alone | 0.153 | 0.69 | 15.6, 137.9 | 35 | 0; 5,456 | 103 | 50 | 0 | 0.9 | 0.4, 0.6 | 0.5, 1.5 | 1.0, 2.4 | 0.4, 1.8 |
+| 22 | Defaults, faults | 0.122 | 0.80 | 13.2, 258.7 | 20 | 135; 135 | 120 | 929 | 35,502 | 0.7 | 0.2, 0.3 | 0.6, 1.3 | 0.7, 1.7 | 0.5, 1.5 |
+
+- **Affinity meets its target.** The page service gets 4 to 6% of the fetches that it gets with the features off.
+- **Peers alone leave 9 to 28% of the fetches, and the defaults 7 to 28%** from run 4 on. A replica bypasses an owner whose machine is starved as distant: for up to 14% of the misses in those runs.
+- **The defaults are not measurably slower than off, but p99 cannot settle it here.** In the five adjacent pairs, their p99 is 0.52, **1.25**, 0.79, 0.85 and 0.35 times that of off,
+  and their p50 0.85 to 1.01 times. Their share over 25 ms is lower in four pairs and equal in one. Off alone ranges from 41 to 1,000 ms. They cost the replicas 6 to 25% more CPU time.
+- **A starved load machine probably sets the p99** of routed queries. In run 20 it is over 260 ms on every replica, including those with no steal time. In run 16, where
+  each load machine has its own replica, it is 23 ms on the median replica. Every measured failure is a query that the load generator timed out, and those of runs 16 and 17 are all on `replica-7`.
+
+### Faults
+
+Each replica gets `SIGTERM` 4 s after the one before, and starts with `--cold` once it has exited. A zone is cut off for about 20 s. Zone A also has the primary and the
+log's leader, and `replica-0` in zone B is then a candidate. The target is under 0.01% of failed queries.
+
+| Fault | Run | Queries | Failed | p99 of the median and the worst second, ms | Fetches a query | Failed commits |
+|---|---|---|---|---|---|---|
+| Every replica is replaced | 8 | 3,183,302 | 0 | 54, 112 | 0.037 | 0 |
+| | 10 | 3,181,521 | 0 | 65, 198 | 0.218 | **1,358,311** |
+| | 22 | 3,238,721 | 123, or 0.004% | 229, 553 | 0.096 | 0 |
+| Zone C is cut off | 8 | 1,259,739 | 0 | 47, 70 | 0.056 | 0 |
+| | 10 | 1,440,917 | 0 | 68, 99 | 0.134 | **533,067** |
+| | 22 | 1,260,693 | 0 | 67, 89 | 0.185 | 0 |
+| Zone A is cut off | 10 | 1,319,216 | 0 | 67, 111 | 0.311 | 60,916 |
+| | 22 | 1,260,165 | 12, or 0.001% | 153, 532 | 0.162 | 35,502, within 3 s |
+| A replica loses power, for the next 10 s | 9 | 598,485 | 0 | 47, 72 | 0.050 | 0 |
+| Another one | 9 | 600,506 | 0 | 47, 62 | 0.040 | 0 |
+
+No query failed after a zone had returned. Run 10's commits failed from its 17th second, before any fault, while its primary had about 2 of 8 cores. So it did not carry the commit rate, and run 22 repeats it.
+
+Run 9 has caches of 128 MiB and tiers of 2 GiB, which serve 0.18 reads a query. The power loss drops unsynced writes. The cache in shared memory was deleted, and the replica started 3 s later.
+Each tier recovered over 30,000 pages, and had replayed the log that it missed within 0.5 s. In the whole run, 41 reads of the tiers did not verify, and became misses.
+
+**Handover is limited by the round trip.** A receiver keeps 32 peer reads in flight, which here moves 1,700 to 8,500 pages a second, against a limit of 51,200. A stopping replica
+also waits for the previous replacement, which is still loading all of its own pages. So the first replica of run 8 exited after 1.3 s, but 7, 7 and 8 of the twelve in runs 8, 10 and 22 reached the
+`handover_timeout` of 5 s, and two were then stopping at once.
 
 ## Fourth attempt
 

@@ -78,3 +78,19 @@ The page nodes also polled at low query rates, and took 101 us a fetch instead o
 
 The one run of shared memory that served 110,000 queries/s on 1.3 cores did not recur on a quiet machine. On a busy one, runs served 135,000 on 1.2 to 1.3 cores. There the page nodes lacked cores, and fetches took up to 17 ms,
 so the 512 sessions bounded the rate. That fits the symptom, but does not prove its cause.
+
+## Under lag (b0706209)
+
+The 55 ms above did not recur with the shorter turns. In single sweeps on the quiet Zen 3 machine, 2 GiB behind, `client` had a p99 of 8.2 ms at 220,000 queries/s and 14.3 at 240,000, and shared memory 7.3 at 420,000.
+Caught up, full runs had 7.1 at 240,000 and 6.0 at 450,000.
+
+Through shared memory at 330,000 queries/s, on a busy Zen 4 machine, with one run each:
+
+| Lag | Log reads a query | Packets sent a query | Replica, us a query |
+|---|---|---|---|
+| None | 0 | 0.13 | 10.9 |
+| 2 GiB of filler | 0.055 | 0.15 | 10.8 |
+| About 0.9 GiB of the payments | 0.108 | 0.16 | 10.6 |
+
+The totals are equal because the workers poll in their spare time. By symbol, the payments' lag added about 0.65 us: 0.35 in the three functions that take the cache's lock, 0.16 in wake-ups, 0.08 in copies and 0.07 in the history.
+A load that reads the log has a second reply, and takes the lock once more. Nothing was changed: the largest part is the lock, which the section above prices.

@@ -23,9 +23,32 @@ keeps the first table's root, which shares a block with page 1, from counting as
 
 A wait is for the last pending commit, not for the page's. A later commit can restore a page's old bytes, and the transaction would then show half of it.
 
-No callback covers `sqlite3_changes`, `sqlite3_last_insert_rowid`, or a writable blob on a page that SQLite has cached. Python reads the first two after every
-write, so waiting for them would end group commit. Waiting whenever a connection has functions of its own was rejected too: Django and SQLAlchemy
-register some on every connection. The manual calls all of these provisional until the transaction ends.
+## Results with no callback
+
+No callback covers `sqlite3_changes`, `sqlite3_last_insert_rowid`, the arguments of hooks and functions, or a writable blob on a page that SQLite has
+cached. At first the manual called all of them provisional. A transaction that has seen a lost commit through one of them cannot end without an error:
+its `COMMIT` and its `ROLLBACK` both fail. But the usual program does not get that error:
+
+```python
+with transaction.atomic():
+    if not Order.objects.filter(id=7, is_paid=False).update(is_paid=True):
+        raise AlreadyPaid
+```
+
+Django catches the error of the rollback and closes the connection. Go's `defer tx.Rollback()` and rusqlite's destructor ignore it too. So the client was told
+"already paid" because of a payment that was lost.
+
+| Option | Verdict |
+|---|---|
+| Wait at the end of each write that has read a pending page | It is sound, and ends group commit: each payment appends to the ledger's last leaf, which the previous one has changed |
+| Run the write again on the durable snapshot, and wait if the results differ | The rowid of an append always differs |
+| **Wait at the end of a write that has changed no row** | Chosen for every driver. A count above 0 reports the transaction's own effect, which needs its `COMMIT` on a local file too. Only `SQLITE_NOMEM` can replace `SQLITE_DONE`, so that is the error, and the wheel translates it |
+| Wait unless the count is 1 | A double-entry insert of two rows would wait, and a count of 1 where the program expects 2 would still not |
+| **Wait when the wheel's `rowcount`, `lastrowid` or `total_changes` is read** | Chosen. The `sqlite3` module reads them after every write, but the program sees only the attributes. Django and SQLAlchemy read them, so their writes to a changed page now wait, as their `RETURNING` did |
+| **Treat a connection with an update or pre-update hook as if each statement returned rows** | Chosen. The fields were already located for scripts |
+| Wait whenever a connection has functions of its own | Django and SQLAlchemy register some on every connection |
+
+What remains has expected-failure tests in `group_commit.rs`: a count above 0 and the rowid outside the wheel, the arguments of functions, and the blob.
 
 ## Waiting for the lock
 
@@ -79,6 +102,16 @@ private connection first, without the lock, and rolls them back. Its own connect
 
 `benchmark commits --accounts 2000000 --processes 32`, one run of 3 s from an empty cache at a load average of 45: 812 scripts a second, against 121 transactions
 that start with `BEGIN IMMEDIATE` and so fetch under the lock.
+
+SQLite writes each failure of such a dry run to the process's error log, and an extension can neither read nor suspend that callback. `mptest` counts
+each line as an error. Its four scripts through two nodes had 102, at a load average of about 150, and have none after these changes:
+
+| Lines | Change |
+|---|---|
+| `no such function` | The run is skipped if its text calls a function that the caller has added |
+| `no such table`, for a new one | It reloads the schema first |
+| `interrupted` and timeouts | Its limit was 200 ms, which a busy machine exceeds. It is now 1 s, a million instructions or an interrupt of the caller |
+| `cannot rollback` | It rolls back only an open transaction |
 
 ## Checks
 

@@ -1,7 +1,7 @@
 # Checks at the start and the end of each SQLite statement
 
 Twelve bugs had one cause: SQLite ran a statement, or ended a transaction, with no call to the VFS. The trace callback sees both.
-It had been rejected because a connection has only one. `private_state.rs` now reads the application's, so `trace.rs` can forward its
+It had been rejected because a connection has only one. `private_state/` now reads the application's, so `trace.rs` can forward its
 events, and installs itself again at the next lock, read or SQL function after the application has replaced it.
 The design was compared with the sources of SQLite 3.39 and 3.55, and tested on 3.40 and 3.55.
 

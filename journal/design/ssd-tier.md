@@ -133,3 +133,15 @@ One run each, on a machine that ran nothing else. All were valid, with no wrong 
 | Reboot: reading the journal; replaying 1 GB of log | 4.4 s; 6.8 s | 0.3 s; 5.4 s |
 
 The replay of the log is what keeps a reboot from its goal of 5 s.
+
+## The replay's wait for a timer was not its limit
+
+A profile of a reboot at a sixth of the size, on a busy machine, had the tier's thread running for 2.6 of 7 s. A catch-up waits once 8 MiB of journal blocks are queued, and the journal's writer
+emptied the queue only every 100 ms, which allows about 80 MB/s. It now writes each block as it fills, and `catch_up_does_not_wait_for_the_journal_interval` shows the wait in virtual time.
+
+**That gained nothing measurable.** In one valid run of `ssd-reboot` at a4f7917a, the replay of 1 GB took 7.3 s, the tier served after 9 s, and fetches a query were under 0.06 from 11 s on.
+The 5.4 s above were on another host, and the two builds did not run side by side. This host made the run's vCPUs wait for 498 s in 224 s, although only 0.1 cores were stolen in the measured seconds.
+The tier wrote only 50 to 66 MB/s, so the timer would not have bound it.
+
+In the first 4 s the tier's thread ran for 2.7 s, and the workers for 9.2 s, on the same four cores. Of the thread's time, 27% was in `advance_position`, which has the index lookups, and 25% in `memmove`: appends
+to 4,500 buffers, and their growth by a quarter at a time. So the goal needs the replay on several threads, or pages that are served before it ends. Neither was built.

@@ -33,3 +33,23 @@ A client now prefers AES-128-GCM, which is as strong as the key exchange. A stoc
 
 The change was not measured by itself. With [the others of its time](serving-path.md), a Zen 3 replica took 22.6 us a query at 160,000/s with TLS, and missed the p99 of 10 ms.
 At 140,000/s it met it in two runs of three. In the only profile, on Intel, the cipher was 10% of the replica's samples, and all copies in user space were 6.5%, as without TLS.
+
+## A copy at an offset of five bytes
+
+At b0706209, on a busy Zen 4 machine, a saturated replica took 16.5 us a query with TLS and 15.9 without. Decrypting took 1.0 us, encrypting 0.2, and `memmove` 0.56 more than without TLS.
+Nearly all of the last was rustls's copy of 1.4 kB of replies into a new record, and not the move of 6.6 kB of pages over their headers, which took 0.14.
+
+I blamed the new allocation, which is not in the processor's cache. The cause is the record's header: it puts the target 5 bytes past the source's offset in a 4 KiB page, and glibc 2.36 copies over 2,112 bytes with `rep movsb`.
+
+| A copy of 8 KiB in a loop, ns | Target at +0 | +5 | +27 | +37 |
+|---|---|---|---|---|
+| One `memcpy` | 96 | **2,727** | 252 | 114 |
+| In parts of 2 KiB | 118 | 134 | 136 | 142 |
+
+| Option | `memmove`, percent of the replica's samples, one run each |
+|---|---|
+| Before | 6.5 and 6.5 |
+| Encrypting with `ring` into a reused buffer (8e6bc6d6, reverted) | 7.3. The buffer had the same offset |
+| **rustls gets the plaintext in parts of 2 KiB** (4fb2cb43) | 4.9, which is about 0.3 us a query less |
+
+The rate could not be compared on that machine, and Zen 3 was not measured. What remains of TLS's cost is mostly the cipher.

@@ -66,3 +66,16 @@ checksum and copy 3.3 us, and a hit 0.1 us.
 | `shared-memory` | 449,000/s at 8.2 us | 570,000/s; 3.3 us | 0.04 to 0.05; 6.1, 10.7, 6.2 at 390,000/s |
 
 At 2e32f5e7 the p99 of `client` at that rate was 27.5 ms in one run. The shorter connection turns of 3da136c0 lie between the two.
+
+## The fleet on one machine
+
+One run each on an idle 32-vCPU AMD EPYC machine, beside 30,000 commits/s and with a `peer_delay` of 300 us. [cold-fleet-start.md](cold-fleet-start.md) and [peer-read-costs.md](peer-read-costs.md#polling) have the changes.
+A query of twelve steps cannot take under 3.6 ms through peers, and one fetch adds up to 5. So the limit of a p99 is about 8 ms where over 1% of the queries fetch.
+
+| Scenario | Query p50; p99, ms | Replicas' threads: running; waiting for a CPU, cores | What stands in the way |
+|---|---|---|---|
+| `scattered-steps`, random replicas, 16,000 queries/s | 5.3; 12.2 | 15.5; 0.4, polling | A step takes 0.62 ms: 0.28 injected, and three packets that nothing shares |
+| `scattered-reports`, random replicas, without polling | 16.5; 50 | 15.6; 5.6 | The machine. Its 24 workers wait for cores, and 12 pinned ones give 10.8; 24 at 94% busy |
+| `scattered-reports`, routed by the client library | 6.1; 18.2 | 7.2; 2.1 | Waits for a CPU, with a flat profile. Of 1.17 fetches a query, 1.11 are the reports' |
+| `replacement`, routed by the client library, the second in which a third are killed | 3; 27, then 2; 6 to 7 | | 31,000 fetches of the lost pages in that second |
+| `mass-restart`, from 5 s on | 9; 73, against 15 to 19 without peers | 12 cores, all busy | A peer read adds two waits for a CPU |

@@ -69,6 +69,23 @@ average over 150 showed six requests to the node in each hold, nearly all for re
 
 The local file's rate shows that the load differed too. What remains there is waiting for a core: 1.8 ms for a hand-over, and 22 ms for the log.
 
+### On a quiet machine
+
+These are from a 32-core AMD EPYC VM that ran nothing else, with the code of 0.5.0, one run each. `benchmark commits --accounts 200000` made 4,875 commits/s
+against a local file's 2,244, and 188 from an empty cache. `benchmark dashboards` made 293 payments/s instead of 80, against a local file's 568.
+
+There, 64 readers occupy all 32 cores. A local commit runs in one process, and ours also needs a core for the lock's thread, the primary and two log nodes.
+From Linux 6.12 on, a waking thread with a shorter time slice can preempt a running one. `experiments/short_time_slice.py` gave slices of 100 us to every node
+and writer, in alternating runs of `benchmark dashboards --rounds 1 --payments 600000 --seconds 1`:
+
+| Slices | Payments/s | Local file | `join` a second | Local file | Stolen cores |
+|---|---|---|---|---|---|
+| Default | 278, 374 | 604, 666 | 33,791, 40,282 | 60,816, 62,491 | 0.78, 0.03 |
+| 100 us | 384, 422 | 638, 655 | 28,710, 28,856 | 59,679, 59,048 | 0.07, 0.02 |
+
+Against the run with no stolen time, payments gained 3% and 13% and joins lost 28%, so it was not built. On this small file a warm `join` reaches only
+two thirds of the local file's rate, against 0.86 on the full one. That was not profiled.
+
 ## Tests
 
 The simulation gives its checker each commit with a `Check` of what the holder read. Letting other commits run during a hold failed 10 of the first 163 seeds, and

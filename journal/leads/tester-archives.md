@@ -25,7 +25,7 @@ One conflict ran again after a restore or import. The model took a conflict's `l
 ## Leads
 
 - A page node's `last-record` is not synced, so after a power loss its observation may be older than documented.
-  A developer read the code, ran no power loss, and left it: the file matters only past the failure budget, where `docs/promises.md` promises no detection of what no disk remembers. The runs' position is synced.
+  A developer read the code, ran no power loss, and left it: the file matters only past the failure budget, where `docs/reference/promises.md` promises no detection of what no disk remembers. The runs' position is synced.
 - With a disk from an earlier restore whose last term equals the current one, and no marks left, Raft may take different entries for equal. Not run.
 - Read only: after an upgrade, the archive is rewritten before any old file is removed, which a low log disk may not have room for.
 - Not run: power loss, and upgrades of SQLite databases.

@@ -18,7 +18,7 @@ All data was on tmpfs, so nothing here tests syncs.
 ## Leads
 
 - A killed import leaves `.porthold-import-*` in the target, and no later command removes it.
-- A log node whose disk another program fills to the last byte stays `failed` until it is restarted with free space. `docs/log-service.md` describes only the full state that ends by itself.
+- A log node whose disk another program fills to the last byte stays `failed` until it is restarted with free space. `docs/internals/log-service.md` describes only the full state that ends by itself.
 - From the code: an embedded compute takes the addresses of any one node that has its database id. A restored copy that reuses one old admin address could redirect it.
 - From the code: closing a primary resigns within `timeout_ms`, so a very short one may leave the role held.
 - Not run to the end: the `restore` profile. Not run: Node's SQLite, hooks on versions other than the tests', slow links, confirmed snapshot transfers, slow lookups, the umask and cgroup limits.

@@ -13,5 +13,5 @@ This covers `f67a3c5`, `4dffe88`, `96f60f6` and `57899a2`, with Python 3.11 and 
 ## Leads
 
 - A `RETURNING` that finishes while a later writable blob is open commits only as the blob closes, with no index too.
-- The table of refused uses in `docs/sqlite.md` omits a write behind a writable blob.
+- The table of refused uses in `docs/guide/sqlite.md` omits a write behind a writable blob.
 - Not run: other drivers and SQLite versions, refusals after read errors, retries after `SQLITE_BUSY`, an interrupt during a refusal, and `committed_lsn` after a checkpoint's installation.

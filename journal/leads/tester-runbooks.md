@@ -1,6 +1,6 @@
 # The runbooks' tester
 
-The subject was the procedures of `docs/operations.md` and `docs/commands.md`, at `5816b64`. Found:
+The subject was the procedures of `docs/guide/` and `docs/reference/commands.md`, at `5816b64`. Found:
 [an import that fills the log's disks](../bugs/backups/import-times-out-before-truncation.md), [a page copy at a former address](../bugs/page-service/added-copy-at-old-address-is-unused.md) and
 [a very short backup](../bugs/backups/short-backup-accepts-lost-token.md).
 

@@ -1,4 +1,4 @@
-"""Django's command line, for the example. docs/python.md shows how to run it."""
+"""Django's command line, for the example. docs/guide/python.md shows how to run it."""
 
 import os
 

@@ -82,11 +82,16 @@ class Cluster:
             self.run_command("fault", "lag", node, "--bytes", "0")
 
     def count_fetches(self, node):
+        return self.get_metric(node, "cache_fetches_total")
+
+    def get_metric(self, node, name):
+        """Returns None if the node omits the metric, as it does for the lock while that is busy."""
         nodes = tomllib.loads((self.directory / "cluster.toml").read_text())["node"]
         address = next(table["admin_address"] for table in nodes if table["name"] == node)
         with urllib.request.build_opener(HTTP_HANDLER).open(f"http://{address}/metrics") as reply:
             text = reply.read().decode()
-        return float(re.search(r"^porthold_cache_fetches_total\S* (\S+)", text, re.MULTILINE)[1])
+        match = re.search(rf"^porthold_{name}\S* (\S+)", text, re.MULTILINE)
+        return float(match[1]) if match else None
 
     def create_environment(self, node=None):
         """Returns the environment of the example."""

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import porthold
 import sqlalchemy
-from fixture import TIMEOUT_SECONDS, Cluster, run_program
+from fixture import TIMEOUT_SECONDS, Cluster, run_program, wait_until
 
 NAME = "bank é?role=replica&mode=memory#%41"
 SCHEMA = """
@@ -33,6 +33,8 @@ def make_deposits(directory, node, deposit_count):
     for _ in range(deposit_count):
         with connection:
             connection.execute(DEPOSIT)
+    connection.row_factory = lambda *_: None
+    return connection.get_token()
 
 
 class ConnectTest(unittest.TestCase):
@@ -122,12 +124,13 @@ class ConnectTest(unittest.TestCase):
 
     def test_token_makes_a_lagging_replica_wait(self):
         replica = self.connect(node="replica-0", read_only=True, check_same_thread=False)
-        self.connection.row_factory = lambda *_: None
         with ThreadPoolExecutor() as pool:
             with self.cluster.stop_replay("replica-0"):
-                self.connection.execute(DEPOSIT)
+                # A commit of this process would make the first read wait too.
+                with multiprocessing.get_context("fork").Pool(1) as writer:
+                    token = writer.apply(make_deposits, (self.cluster.directory, "primary", 1))
                 self.assertEqual(query_balance(replica), 100)
-                wait = pool.submit(replica.wait_for_token, self.connection.get_token())
+                wait = pool.submit(replica.wait_for_token, token)
                 self.assertRaises(TimeoutError, wait.result, 0.2)
             wait.result()
         self.assertEqual(query_balance(replica), 101)
@@ -151,6 +154,36 @@ class ConnectTest(unittest.TestCase):
             connection.execute(DEPOSIT)
             with self.cluster.pause_log():
                 self.assertRaisesRegex(sqlite3.OperationalError, "porthold: UNKNOWN", commit)
+
+    def test_results_of_a_write_wait_until_its_base_is_durable(self):
+        for get_result in [
+            lambda cursor: cursor.rowcount,
+            lambda cursor: cursor.lastrowid,
+            lambda cursor: cursor.connection.total_changes,
+            lambda cursor: cursor.execute("DELETE FROM accounts WHERE balance < 0"),
+        ]:
+            holder = self.connect(check_same_thread=False)
+            connection = self.connect(timeout=3, check_same_thread=False)
+            holder.execute(DEPOSIT)
+            with ThreadPoolExecutor() as pool:
+                write = pool.submit(connection.execute, DEPOSIT)
+                wait_until(lambda: self.cluster.get_metric("primary", "write_lock_waiters") == 1)
+                with self.cluster.pause_log():
+                    commit = pool.submit(holder.commit)
+                    cursor = write.result()
+                    with self.assertRaisesRegex(sqlite3.OperationalError, "not become durable"):
+                        get_result(cursor)
+                commit.result()
+            connection.rollback()
+        self.assertEqual(query_balance(self.connection), 104)
+
+    def test_results_of_a_write_are_those_of_a_local_file(self):
+        connection = self.connect()
+        cursor = connection.execute("INSERT INTO accounts VALUES (7, 0), (8, 0)")
+        self.assertEqual((cursor.rowcount, cursor.lastrowid, connection.total_changes), (2, 8, 2))
+        connection.commit()
+        connection.close()
+        self.assertEqual((cursor.rowcount, cursor.lastrowid), (2, 8))
 
     def test_failed_fetch_has_the_reason(self):
         self.connection.execute(

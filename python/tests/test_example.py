@@ -176,9 +176,6 @@ class FailureTest(unittest.TestCase):
         self.assertEqual(client.read_balance(server, payer_id), 10)
         cluster.run_command("fault", "kill", "primary")
         client.make_payment(server, "after-kill", payer_id, payee_id)
-        # The worker's persistent connection still waits for the dead node, once.
-        with contextlib.suppress(urllib.error.HTTPError):
-            client.read_balance(server, payer_id)
         self.assertEqual(client.read_balance(server, payer_id), 9)
 
     def test_session_that_saw_a_lost_payment_is_told_once(self):
@@ -198,9 +195,6 @@ class FailureTest(unittest.TestCase):
         backup_directory.rename(cluster.directory)
         cluster.mark_restored()
         cluster.run_command("up", "--detach")
-        # The worker's persistent connection belongs to the old history.
-        with contextlib.suppress(urllib.error.HTTPError):
-            Client().read_balance(server, payer_id)
         self.assertEqual(Client().read_balance(server, payer_id), 10)
         with self.assertRaisesRegex(urllib.error.HTTPError, "500"):
             client.read_balance(server, payer_id)

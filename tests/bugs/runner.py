@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs bug scripts on real processes, each in its own namespaces. Needs root. See docs/testing.md."""
+"""Runs bug scripts on real processes, each in its own namespaces. Needs root. See docs/internals/testing.md."""
 
 import argparse
 import glob

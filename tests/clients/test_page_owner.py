@@ -1,4 +1,4 @@
-"""The Python owner function against the test vectors in docs/fleet-cache.md, which Rust's matches too."""
+"""The Python owner function against the test vectors in docs/reference/owner-function.md, which Rust's matches too."""
 
 import pathlib
 import runpy
@@ -10,7 +10,7 @@ ROOT = pathlib.Path(__file__).parents[2]
 class PageOwnerTest(unittest.TestCase):
     def test_ranks_and_scores_match_the_published_vectors(self):
         example = runpy.run_path(str(ROOT / "examples/page_owner.py"))
-        section = (ROOT / "docs/fleet-cache.md").read_text("utf-8").split("### Test vectors")[1]
+        section = (ROOT / "docs/reference/owner-function.md").read_text("utf-8").split("## Test vectors")[1]
         rows = [line for line in section.splitlines() if line.startswith("|")][2:]
         self.assertEqual(len(rows), 9)
         for row in rows:

@@ -37,9 +37,9 @@ def continue_until_settled(has_open_commits):
 
 def start_process(function, options, *arguments):
     """Runs `function(record, options, *arguments)`. A recorded event survives SIGKILL."""
+    name = "-".join(map(str, [function.__name__, *arguments]))
 
     def run_process():
-        name = "-".join(map(str, [function.__name__, *arguments]))
         with open(options.output_directory / f"{name}.history", "wb", buffering=0) as file:
 
             def record(kind, node, sent, *details):
@@ -47,7 +47,7 @@ def start_process(function, options, *arguments):
 
             function(record, options, *arguments)
 
-    process = multiprocessing.get_context("fork").Process(target=run_process)
+    process = multiprocessing.get_context("fork").Process(target=run_process, name=name)
     process.start()
     return process
 
@@ -59,13 +59,29 @@ def join_processes(processes):
     return not any(process.exitcode for process in processes)
 
 
-def load_events(*directories):
-    """Returns each kind's events, without the kind, in order of send time."""
+def mark_killed(directory, name):
+    """Records that SIGKILL ended the writer of `name`.history, which can truncate its last event."""
+    (directory / f"{name}.killed").touch()
+
+
+def load_events(*directories, pattern="*.history"):
+    """Returns each kind's events, without the kind, in order of send time.
+
+    An unreadable event is an error, unless it is the last of a file that `mark_killed` has marked.
+    """
     events = defaultdict(list)
-    for path in (path for directory in directories for path in directory.glob("*.history")):
+    for path in (path for directory in directories for path in directory.glob(pattern)):
         with open(path, "rb") as file:
             while file.peek(1):
-                kind, *event = pickle.load(file)
+                offset = file.tell()
+                try:
+                    kind, *event = pickle.load(file)
+                except (EOFError, pickle.UnpicklingError):
+                    location = f"path={path} offset={offset}"
+                    is_killed = path.with_suffix(".killed").exists()
+                    assert is_killed, f"unreadable event of a process that was not killed: {location}"
+                    assert not file.read(), f"an unreadable event is not the last: {location}"
+                    break
                 events[kind].append(event)
     for events_of_kind in events.values():
         events_of_kind.sort(key=lambda event: event[1])

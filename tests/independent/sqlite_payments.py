@@ -9,7 +9,7 @@ import time
 from collections import defaultdict
 
 from history import SETTLE_TIMEOUT_SECONDS, index_maximum, is_stopping, join_processes
-from history import session_token, start_process
+from history import mark_killed, session_token, start_process
 
 ACCOUNT_COUNT = 100_000
 WRITER_SECONDS = 4
@@ -127,6 +127,7 @@ def record_payments(options):
     for writer in writers:
         writer.kill()
         writer.join()
+        mark_killed(options.output_directory, writer.name)
     is_complete &= all(writer.exitcode == -9 for writer in writers) & join_processes(readers)
     return is_complete & join_processes([start_process(read_ledger, options)])
 

@@ -102,7 +102,7 @@ class Deployment:
         )
 
     def replace_nodes(self, binary: Path, wait_for_load: Callable[[], None]) -> None:
-        """Restarts each node with `binary`, in the order of docs/operations.md."""
+        """Restarts each node with `binary`, in the order of docs/guide/maintenance.md."""
         roles = ["log", "page", "replica", "primary"]
         for node in sorted(self.list_nodes(), key=lambda node: roles.index(node["role"])):
             wait_for_load()
@@ -115,18 +115,26 @@ class Deployment:
             if is_primary:
                 self.run_command(self.new_binary, f"promote {node['name']}")
 
-    def start_spare(self, binary: Path) -> None:
+    def start_spare(self, binary: Path, number: int) -> None:
         """Starts a replica that cluster.toml does not list, so that `finalize` does not see it."""
         host = self.list_nodes()[0]["address"].split(":")[0]
-        (self.directory / "spare.toml").write_text(
-            f'{(self.directory / "cluster.toml").read_text()}\n[[node]]\nname = "replica-9"\n'
-            f'role = "replica"\naddress = "{host}:7500"\nadmin_address = "{host}:7501"\n'
+        name, port = f"replica-{number}", 7500 + 2 * number
+        (self.directory / f"{name}.toml").write_text(
+            f'{(self.directory / "cluster.toml").read_text()}\n[[node]]\nname = "{name}"\n'
+            f'role = "replica"\naddress = "{host}:{port}"\nadmin_address = "{host}:{port + 1}"\n'
         )
-        self.start_node(binary, "replica-9", cluster_file="spare.toml")
-        wait_until(lambda: self.get_spare()["state"] == "running", "the spare replica")
+        self.start_node(binary, name, cluster_file=f"{name}.toml")
+        wait_until(lambda: self.get_spare(number)["state"] == "running", name)
 
-    def get_spare(self) -> dict[str, Any]:
-        return self.list_nodes("spare.toml")[-1]
+    def get_spare(self, number: int) -> dict[str, Any]:
+        return self.list_nodes(f"replica-{number}.toml")[-1]
+
+    def assert_spare_is_disconnected(self, number: int) -> None:
+        """Checks that the spare gets none of the later commits."""
+        end_lsn = max(node["lsn"] for node in self.list_nodes())
+        wait_until(lambda: all(node["lsn"] > end_lsn for node in self.list_nodes()), "a commit")
+        time.sleep(1)
+        assert self.get_spare(number)["lsn"] <= end_lsn, "the earlier release still receives the log"
 
     def assert_versions(self, cluster_version: int, manifest_version: int) -> None:
         assert {node["cluster_version"] for node in self.list_nodes()} == {cluster_version}
@@ -192,19 +200,22 @@ def change_everything(deployment: Deployment, wait_for_load: Callable[[], None])
         deployment.replace_nodes(binary, wait_for_load)
         deployment.assert_versions(old_version, manifest_version)
 
-    deployment.start_spare(old_binary)
+    deployment.start_spare(old_binary, 8)
     deployment.run_command(new_binary, "finalize", refusal="connections from an earlier release")
-    deployment.stop_node("replica-9")
-    deployment.start_spare(new_binary)
+    deployment.start_spare(new_binary, 9)
     wait_for_load()
+    # With --force, replica-8 stands for an old node that starts after the check of `finalize`.
     # page-0 cannot record the version, and the other nodes do.
     version_path = deployment.directory / "page-0/cluster-version"
     version_path.unlink(missing_ok=True)
     version_path.mkdir()
-    deployment.run_command(new_binary, "finalize", refusal="do not roll back")
+    deployment.run_command(new_binary, "finalize --force", refusal="do not roll back")
     version_path.rmdir()
+    deployment.run_command(new_binary, "finalize --force")
+    deployment.assert_spare_is_disconnected(8)
+    deployment.stop_node("replica-8")
     deployment.run_command(new_binary, "finalize")
-    wait_until(lambda: deployment.get_spare()["cluster_version"] > old_version, "the spare node")
+    wait_until(lambda: deployment.get_spare(9)["cluster_version"] > old_version, "replica-9")
     deployment.stop_node("replica-9")
 
     for step in ["prepare", "switch", "finish"]:
@@ -224,14 +235,31 @@ def change_everything(deployment: Deployment, wait_for_load: Callable[[], None])
     assert {node["state"] for node in nodes} == {"incompatible"}
 
 
+def count_fetches(report: dict[str, Any]) -> int:
+    """Returns the fetches of the measured seconds.
+
+    A restart loses part of a second's count, so each second takes the larger of the page nodes' count
+    and the computes'.
+    """
+    fetch_count = 0
+    for second in report["timeline"][-round(report["measured_s"]) :]:
+        counters = second["counters"]
+        served_count = counters.get("page", {}).get("fetches_served_total", 0)
+        sent_count = sum(
+            counters.get(role, {}).get("cache_fetches_total", 0) for role in ["primary", "replica"]
+        )
+        fetch_count += round(max(served_count, sent_count))
+    return fetch_count
+
+
 def check_reports(reports: list[dict[str, Any]]) -> None:
     for report in reports:
         queries, commits = report["queries"], report["commits"]
-        fetch_count = report["counters"]["page"]["fetches_served_total"]
         print(
             f"{queries['verified']} queries, {queries['failed']} failed, p99 {queries['p99_ms']} ms; "
             f"{commits['acknowledged']} of {commits['scheduled']} commits, "
-            f"longest outage {commits['longest_outage_ms']} ms; {fetch_count:.0f} fetches"
+            f"longest outage {commits['longest_outage_ms']} ms; {count_fetches(report)} fetches; "
+            f"{report['machine']['steal_cores']:.1f} stolen cores; invalid: {report['invalid_reasons']}"
         )
         assert queries["verified"] == queries["scheduled"] > 0, report["error_examples"]
         assert commits["acknowledged"] == commits["scheduled"] > 0, report["error_examples"]

@@ -1,6 +1,6 @@
 //! A compute's client port, which speaks RESP 2 and 3, and the compute node around it.
 //!
-//! `docs/protocol.md` describes the commands. A request passes through these modules:
+//! `docs/reference/protocol.md` describes the commands. A request passes through these modules:
 //!
 //! | Module | Job |
 //! |---|---|

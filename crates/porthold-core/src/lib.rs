@@ -29,7 +29,7 @@ mod source;
 mod wall_clock;
 mod write_lock;
 
-pub use affinity::{list_process_cpus, set_thread_cpus, unpin_thread};
+pub use affinity::{has_cpu_quota, list_process_cpus, set_thread_cpus, unpin_thread};
 pub use age_set::IdAgeSet;
 pub use dated_ids::{create_uuid_v7, format_lsn_id, parse_lsn_id};
 pub use divergence::DivergenceLatch;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 #[cfg(doc)]
 use porthold_core::Error;
-use porthold_core::Result;
+use porthold_core::{DatabaseIdentity, Result};
 
 use crate::channel::{Channel, Consumer};
 use crate::request::Command;
@@ -78,6 +78,11 @@ impl Reader {
     pub fn try_clone(&self) -> Result<Self> {
         let channel = Channel::new(self.channel.target.clone(), self.channel.view.clone())?;
         Ok(Self { channel, timeout: self.timeout, read_mode: self.read_mode })
+    }
+
+    /// Returns the database and the incarnation that the reader accepts.
+    pub fn identity(&self) -> DatabaseIdentity {
+        self.channel.target.identity
     }
 
     /// Returns the number of pages in the database.

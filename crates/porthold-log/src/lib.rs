@@ -1,7 +1,7 @@
 //! The durable log service: Raft replication, writer epochs, subscriptions and a per-page index.
 //!
 //! [`start_node`] runs one node. Computes and page nodes reach the service through
-//! [`porthold_client::LogClient`]. `docs/log-service.md` describes the design and the file formats.
+//! [`porthold_client::LogClient`]. `docs/internals/log-service.md` describes the design.
 
 mod commit_ids;
 mod consensus;

@@ -123,10 +123,10 @@ impl Transport {
             permit.record_versions(&peer, negotiate_version(&mut stream, &peer).await.ok()?);
         }
         if stream.peek_byte().await.ok()? == FRAMED_MARKER && !services.is_empty() {
-            let version = stream.version;
+            let (version, peer_versions) = (stream.version, stream.peer_versions);
             let mut stream =
                 PeerStream::new(stream.stream, self.isolation.clone(), Some(permit.clone()));
-            stream.version = version;
+            (stream.version, stream.peer_versions) = (version, peer_versions);
             let _ = self.clone().serve_framed(stream, services, Access::ReadWrite).await;
             return None;
         }

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::future::BoxFuture;
 use porthold_core::Result;
+use porthold_protocol::version::{VersionRange, get_cluster_version};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -15,7 +16,7 @@ use tokio::sync::Notify;
 use tonic::transport::server::Connected;
 
 use crate::server::establish_permit;
-use crate::{ConnectionPermit, Stream};
+use crate::{ConnectionPermit, Stream, VersionMismatch};
 
 /// Whether the process is isolated.
 #[derive(Debug, Default)]
@@ -49,7 +50,8 @@ impl Isolation {
 /// A connection whose reads and writes stay pending during isolation. As with TCP across a
 /// partition, bytes are delayed, and lost only if either side closes the connection.
 ///
-/// Those of an accepted connection fail once it is evicted.
+/// Those of an accepted connection fail once it is evicted. They also fail once the cluster version
+/// exceeds the peer's newest, since the peer could not read the log records of that version.
 ///
 /// One task must drive both directions, as HTTP/2 does, because one waker is kept.
 pub struct PeerStream {
@@ -57,6 +59,8 @@ pub struct PeerStream {
     /// A byte that was read to tell the protocol, and that the next read returns.
     pub(crate) first_byte: Option<u8>,
     pub(crate) version: u32,
+    /// `None` before the negotiation, and for a stock HTTP client.
+    pub(crate) peer_versions: Option<VersionRange>,
     isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
     permit: Option<Arc<ConnectionPermit>>,
@@ -68,7 +72,15 @@ impl PeerStream {
         isolation: Arc<Isolation>,
         permit: Option<Arc<ConnectionPermit>>,
     ) -> Self {
-        Self { stream, first_byte: None, version: 0, isolation, healed: None, permit }
+        Self {
+            stream,
+            first_byte: None,
+            version: 0,
+            peer_versions: None,
+            isolation,
+            healed: None,
+            permit,
+        }
     }
 
     /// Returns the protocol version that both ends have chosen, or 0 for a stock HTTP client.
@@ -132,7 +144,16 @@ impl PeerStream {
             ready!(healed.as_mut().poll(context));
             self.healed = None;
         }
-        Poll::Ready(Ok(Pin::new(&mut self.stream)))
+        Poll::Ready(self.check_peer_versions().map(|()| Pin::new(&mut self.stream)))
+    }
+
+    fn check_peer_versions(&self) -> io::Result<()> {
+        if self.peer_versions.is_none_or(|versions| versions.max >= get_cluster_version()) {
+            return Ok(());
+        }
+        let address = self.get_socket().peer_addr();
+        let peer = address.map_or("a peer".into(), |address| address.to_string());
+        Err(io::Error::other(VersionMismatch::record_refusal(&peer, self.peer_versions)))
     }
 }
 
@@ -187,5 +208,34 @@ impl AsyncWrite for PeerStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.get_mut().poll_stream(context))?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::Credentials;
+
+    #[tokio::test]
+    async fn open_connection_fails_once_its_peer_lacks_the_cluster_version() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let stream = Credentials::default().connect(&address).await.unwrap();
+        let mut stream = PeerStream::new(stream, Arc::default(), None);
+        let (mut peer, _) = listener.accept().await.unwrap();
+        let version = get_cluster_version();
+        stream.peer_versions = Some(VersionRange { min: version - 1, max: version });
+        peer.write_all(&[1, 2]).await.unwrap();
+        assert_eq!(stream.read_u8().await.unwrap(), 1);
+        stream.write_u8(3).await.unwrap();
+
+        stream.peer_versions = Some(VersionRange { min: version - 1, max: version - 1 });
+
+        for error in [stream.read_u8().await.unwrap_err(), stream.write_u8(4).await.unwrap_err()] {
+            assert!(VersionMismatch::find_in(&error).is_some(), "{error}");
+        }
     }
 }

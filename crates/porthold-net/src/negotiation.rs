@@ -145,6 +145,7 @@ pub(crate) async fn negotiate_version(
     send_preface(stream, own_versions).await?;
     let peer_versions;
     (stream.version, peer_versions) = receive_preface(stream, own_versions, peer).await?;
+    stream.peer_versions = Some(peer_versions);
     Ok(peer_versions)
 }
 

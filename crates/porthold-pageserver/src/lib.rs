@@ -1,7 +1,7 @@
 //! The page service. Each node is one copy of one shard: it follows the log to its own disk and
 //! serves any page of the shard at any retained LSN.
 //!
-//! `docs/page-service.md` describes the design and the file format.
+//! `docs/internals/page-service.md` describes the design.
 
 mod contact;
 mod disk;

@@ -180,8 +180,12 @@ impl CopySource for PeerSource {
     }
 
     fn may_contain(&self, page: PageId) -> bool {
+        let context = &self.client.context;
         let counter = match self.find_link(page).map(|link| link.get_availability()) {
             None => return false,
+            Some(_) if self.target == Target::Owner && context.network.is_cold_start() => {
+                Counter::ColdStartBypasses
+            }
             Some(Availability::AllPages) => return true,
             Some(Availability::SampledPages) => return is_sampled(page),
             Some(Availability::Silent) => Counter::SilentBypasses,
@@ -189,7 +193,7 @@ impl CopySource for PeerSource {
             Some(Availability::Backlogged) => Counter::BackloggedBypasses,
             Some(Availability::Distant) => Counter::DistantBypasses,
         };
-        self.client.context.counters.increment(counter);
+        context.counters.increment(counter);
         false
     }
 }

@@ -1,5 +1,5 @@
 //! Peer reads: a replica asks a page's owner for what it misses, so that the replicas' memory is one
-//! cache. See `docs/fleet-cache.md`.
+//! cache. See `docs/internals/fleet-cache.md`.
 //!
 //! A peer can only save time (invariant 19). The crate has no sockets: a [`PeerNetwork`] names the owners
 //! and connects to them.

@@ -23,6 +23,12 @@ pub trait PeerNetwork: Send + Sync + 'static {
         true
     }
 
+    /// Returns whether this compute and most owners have just started with empty caches. An owner would then
+    /// add its own start-up backlog to each fetch, so none is asked. It must not block.
+    fn is_cold_start(&self) -> bool {
+        false
+    }
+
     /// Returns whether this compute's own queries have a standing queue for the calling thread.
     fn is_worker_backlogged(&self) -> bool {
         false

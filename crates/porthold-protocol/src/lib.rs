@@ -2,6 +2,7 @@
 
 mod admin;
 mod call_error;
+mod decoding;
 pub mod frame;
 pub mod log_codec;
 pub mod log_end;

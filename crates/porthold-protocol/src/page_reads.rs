@@ -17,6 +17,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use porthold_core::{Deadline, EpochId, Error, Lsn, PageId, Priority, Result, Shard};
 use prost::Message;
 
+use crate::decoding::{take_array, take_bytes};
 use crate::wire;
 
 /// A node that owes a reply sends a frame in every second interval of this length, at least.
@@ -110,20 +111,6 @@ fn describe_truncated(error: TryGetError) -> Error {
     Error::Corrupt(format!("truncated read message: {error}"))
 }
 
-fn take_bytes(input: &mut Bytes, requested: usize) -> Result<Bytes> {
-    let available = input.len();
-    if requested > available {
-        return Err(describe_truncated(TryGetError { requested, available }));
-    }
-    Ok(input.split_to(requested))
-}
-
-fn take_array<const LENGTH: usize>(input: &mut Bytes) -> Result<[u8; LENGTH]> {
-    let mut array = [0; LENGTH];
-    input.try_copy_to_slice(&mut array).map_err(describe_truncated)?;
-    Ok(array)
-}
-
 impl RequestHeader {
     /// Appends the header to `output`.
     pub fn encode(self, output: &mut BytesMut) {
@@ -133,7 +120,7 @@ impl RequestHeader {
 
     /// Removes a header from the start of `input`.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
-        let mut fields = &take_array::<8>(input)?[..];
+        let mut fields = &take_array::<8>(input).map_err(describe_truncated)?[..];
         let (clock_micros, interval_micros) = (fields.get_u32_le(), fields.get_u32_le());
         let batch_interval = Duration::from_micros(interval_micros.into()).min(MAX_BATCH_INTERVAL);
         Ok(Self { clock_micros, batch_interval })
@@ -157,7 +144,7 @@ impl ReadRequest {
 
     /// Removes a request from the start of `input`, and returns it with its id.
     pub fn decode(input: &mut Bytes, now: Deadline) -> Result<(u64, Self)> {
-        let mut fields = &take_array::<49>(input)?[..];
+        let mut fields = &take_array::<49>(input).map_err(describe_truncated)?[..];
         let id = fields.get_u64_le();
         let request = Self {
             page: PageId(fields.get_u64_le()),
@@ -189,7 +176,7 @@ impl ReplyHeader {
 
     /// Removes a header from the start of `input`.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
-        let mut fields = &take_array::<28>(input)?[..];
+        let mut fields = &take_array::<28>(input).map_err(describe_truncated)?[..];
         let echo_micros = NonZeroU32::new(fields.get_u32_le());
         let progress = Progress {
             applied_lsn: Lsn(fields.get_u64_le()),
@@ -226,10 +213,11 @@ impl ReplyMessage {
 
     /// Removes a reply from the start of `input`. Its bytes share the buffer.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
-        let mut fields = &take_array::<44>(input)?[..];
+        let mut fields = &take_array::<44>(input).map_err(describe_truncated)?[..];
         let [id, page, low_lsn, high_lsn, epoch_id] = [(); 5].map(|()| fields.get_u64_le());
         let length = fields.get_u32_le();
-        let bytes = take_bytes(input, (length & !ERROR_FLAG) as usize)?;
+        let bytes =
+            take_bytes(input, (length & !ERROR_FLAG) as usize).map_err(describe_truncated)?;
         let outcome = if length & ERROR_FLAG == 0 {
             Ok(ReadReply {
                 low_lsn: Lsn(low_lsn),

@@ -17,6 +17,8 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use porthold_core::{EpochId, Error, Lsn, PAGE_SIZE, PageId, PageImage, Priority, Result};
 
+use crate::decoding::{take_array, take_bytes};
+
 /// The most requests or replies in a frame.
 pub const MAX_FRAME_MESSAGES: usize = 32;
 /// The longest body of a frame.
@@ -92,20 +94,6 @@ fn describe_truncated(error: TryGetError) -> Error {
     Error::Corrupt(format!("truncated peer message: {error}"))
 }
 
-fn take_bytes(input: &mut Bytes, requested: usize) -> Result<Bytes> {
-    let available = input.len();
-    if requested > available {
-        return Err(describe_truncated(TryGetError { requested, available }));
-    }
-    Ok(input.split_to(requested))
-}
-
-fn take_array<const LENGTH: usize>(input: &mut Bytes) -> Result<[u8; LENGTH]> {
-    let mut array = [0; LENGTH];
-    input.try_copy_to_slice(&mut array).map_err(describe_truncated)?;
-    Ok(array)
-}
-
 impl PeerRequestHeader {
     /// Appends the header to `output`.
     pub fn encode(self, output: &mut BytesMut) {
@@ -131,7 +119,7 @@ impl PeerRequest {
 
     /// Removes a request from the start of `input`.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
-        let mut fields = &take_array::<38>(input)?[..];
+        let mut fields = &take_array::<38>(input).map_err(describe_truncated)?[..];
         Ok(Self {
             id: fields.get_u64_le(),
             page: PageId(fields.get_u64_le()),
@@ -160,7 +148,7 @@ impl PeerReplyHeader {
     /// Removes a header from the start of `input`.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
         let [is_acknowledgement, rarely_hits, is_backlogged] =
-            take_array(input)?.map(|byte| byte != 0);
+            take_array(input).map_err(describe_truncated)?.map(|byte| byte != 0);
         Ok(Self { is_acknowledgement, rarely_hits, is_backlogged })
     }
 }
@@ -207,16 +195,17 @@ impl PeerReply {
 
     /// Removes a reply from the start of `input`. Its image shares the buffer.
     pub fn decode(input: &mut Bytes) -> Result<Self> {
-        let mut fields = &take_array::<9>(input)?[..];
+        let mut fields = &take_array::<9>(input).map_err(describe_truncated)?[..];
         let id = fields.get_u64_le();
         let outcome = match fields.get_u8() {
             IMAGE_KIND => {
-                let mut fields = &take_array::<36>(input)?[..];
+                let mut fields = &take_array::<36>(input).map_err(describe_truncated)?[..];
                 let page = PageId(fields.get_u64_le());
                 let page_lsn = Lsn(fields.get_u64_le());
                 let through_lsn = Lsn(fields.get_u64_le());
                 let epoch_id = EpochId(fields.get_u64_le());
-                let bytes = take_bytes(input, fields.get_u32_le() as usize)?;
+                let bytes =
+                    take_bytes(input, fields.get_u32_le() as usize).map_err(describe_truncated)?;
                 PeerOutcome::Image(PageImage { page, page_lsn, through_lsn, bytes }, epoch_id)
             }
             ABSENT_KIND => PeerOutcome::Absent,

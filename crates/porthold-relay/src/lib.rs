@@ -1,7 +1,7 @@
 //! Relays the log from replica to replica, so that the log's egress does not grow with the fleet.
 //!
 //! [`RelayedLog`] wraps a compute's [`LogService`]. It uses only that trait, a [`RelayNetwork`] and
-//! Tokio's clock, so the simulation runs it unchanged. `docs/relays.md` describes the behavior.
+//! Tokio's clock, so the simulation runs it unchanged. `docs/internals/relays.md` describes the behavior.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -3,7 +3,7 @@
 //! [`EndpointSet`] chooses among equivalent destinations. [`Dispatcher`] adds a table of requests,
 //! with windows, queues, hedging and retries. [`Driver`] shares a dispatcher between Tokio tasks.
 //! [`Failover`] and [`follow_sources`] run calls and streams that have their own connections. Only
-//! these three read a clock, which is Tokio's. See `docs/request-layer.md`.
+//! these three read a clock, which is Tokio's. See `docs/internals/request-layer.md`.
 //! [`ownership`] assigns each page to a replica.
 
 mod budget;

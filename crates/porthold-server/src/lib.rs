@@ -13,5 +13,5 @@ pub use background::{
 };
 pub use disk_space::measure_free_bytes;
 pub use node::{HOT_LIST_FILE_NAME, Node, NodeContext, TEMPORARY_FILE_NAME};
-pub use page_reads::{CacheProbe, ReadAttempt, ReadHandler, ReadServer, read_cached};
+pub use page_reads::{CacheProbe, ReadAttempt, ReadHandler, ReadServer};
 pub use umask::{apply_original_umask, pass_original_umask, restrict_umask};

@@ -51,6 +51,7 @@ pub enum TraceMode {
 /// A run uses one thread. The lock exists because the service traits require `Sync`.
 pub(crate) struct Context {
     state: Mutex<State>,
+    pub seed: u64,
     trace_mode: TraceMode,
 }
 
@@ -64,7 +65,7 @@ impl Context {
             counts: BTreeMap::new(),
             violation: None,
         };
-        Self { state: Mutex::new(state), trace_mode }
+        Self { state: Mutex::new(state), seed, trace_mode }
     }
 
     pub fn draw(&self, range: RangeInclusive<u64>) -> u64 {

@@ -2,7 +2,7 @@
 //!
 //! A seed fixes a cluster's configuration, its workload, its faults, the delay of every message
 //! and the order of every task. A checker compares each answer with a plain model. See
-//! `docs/testing.md`.
+//! `docs/internals/simulation.md`.
 
 mod affinity;
 mod checker;
@@ -33,4 +33,5 @@ mod world;
 mod write_lock;
 
 pub use context::Coverage;
+pub use parameters::FIRST_EVERY_TIER_SEED;
 pub use runner::{Failure, Report, replay_seed, run_seeds};

@@ -14,7 +14,7 @@ struct Arguments {
     /// The number of seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: u64,
-    /// The first seed.
+    /// The first seed. Seeds from 1000000000 on have every tier on.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     /// The number of threads [default: the number of cores].

@@ -16,6 +16,10 @@ use crate::ids::IdKind;
 use crate::network::LinkConditions;
 use crate::world::format_node_name;
 
+/// This seed and all higher ones have relays, shared memory, SSD tiers and peer reads together. A lower one
+/// draws each of them independently.
+pub const FIRST_EVERY_TIER_SEED: u64 = 1_000_000_000;
+
 /// The longest step of the scheduler, and so the most by which two processes' clocks differ.
 pub(crate) const MAX_STEP: Duration = Duration::from_millis(4);
 
@@ -67,10 +71,12 @@ impl Parameters {
         let pages: Vec<_> = (0..context.choose(&[2, 2, 5, 5, 12, 12, 12, 40, 40, 250]))
             .map(|index| PageId(first_page + index * page_stride))
             .collect();
-        let has_relays = context.draw_bool(0.25);
+        let draw_tier =
+            |probability| context.seed >= FIRST_EVERY_TIER_SEED || context.draw_bool(probability);
+        let has_relays = draw_tier(0.25);
         let compute_count = context.draw(if has_relays { 3..=6 } else { 1..=3 }) as usize;
-        let has_shared_memory = context.draw_bool(0.3);
-        let has_ssd = context.draw_bool(0.2);
+        let has_shared_memory = draw_tier(0.3);
+        let has_ssd = draw_tier(0.2);
         let fault_probability = context.choose(&[0.15, 0.5]);
         let mut faults = Fault::ALL.to_vec();
         faults.retain(|_| context.draw_bool(fault_probability));
@@ -94,7 +100,7 @@ impl Parameters {
             has_shared_memory,
             has_relays,
             has_ssd,
-            has_copy_sources: context.draw_bool(0.3),
+            has_copy_sources: draw_tier(0.3),
             has_write_lock: context.draw_bool(0.25),
             page_lag: context.draw_millis(0..=context.choose(&[0, 0, 30, 200, 5000])),
             log_options: LogOptions {

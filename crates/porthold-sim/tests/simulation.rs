@@ -1,8 +1,9 @@
 //! Runs a fixed set of seeds.
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 
-use porthold_sim::run_seeds;
+use porthold_sim::{FIRST_EVERY_TIER_SEED, Report, run_seeds};
 
 const SEED_COUNT: u64 = 2940;
 
@@ -39,18 +40,39 @@ const EXPECTED_EVENTS: &str = "
     snapshot.loading snapshot.ok snapshot.timeout snapshot.too_old
 ";
 
-#[test]
-fn fixed_seeds_keep_every_promise_and_reach_every_path() {
+fn check_seeds(seeds: Range<u64>) -> Report {
     let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(4);
 
-    let report = run_seeds(0..SEED_COUNT, thread_count, 3, |_| {});
+    let report = run_seeds(seeds.clone(), thread_count, 3, |_| {});
 
     let failures: Vec<_> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert_eq!(report.coverage["run.recovered"], SEED_COUNT);
+    assert_eq!(report.coverage["run.recovered"], seeds.end - seeds.start);
+    report
+}
+
+#[test]
+fn fixed_seeds_keep_every_promise_and_reach_every_path() {
+    let report = check_seeds(0..SEED_COUNT);
+
     let counters = report.coverage.keys().map(String::as_str);
     let missing: Vec<_> = (counters.chain(EXPECTED_EVENTS.split_whitespace()))
         .filter(|event| report.coverage.get(*event).is_none_or(|count| *count == 0))
         .collect();
     assert!(missing.is_empty(), "no seed produced {missing:?}");
+}
+
+#[test]
+fn seeds_with_every_tier_keep_every_promise_and_read_from_each_tier() {
+    let report = check_seeds(FIRST_EVERY_TIER_SEED..FIRST_EVERY_TIER_SEED + 64);
+
+    for event in [
+        r#"cache_copy_reads_total{source="peer",outcome="used"}"#,
+        r#"cache_copy_reads_total{source="ssd",outcome="used"}"#,
+        "cache_surviving_loads_total",
+        "relay_received_bytes_total",
+        "affinity.moved_step",
+    ] {
+        assert!(report.coverage[event] > 0, "no seed produced {event}");
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use porthold_config::CLUSTER_FILE_NAME;
-use porthold_core::{Error, Result};
+use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_local::{AttachOptions, ReadMode, Reader, Session};
 
 use crate::ffi::ForkSafeMutex;
@@ -39,8 +39,9 @@ impl NodeAddress {
 
 /// It has no thread, so a forked child can use its parent's.
 pub(crate) struct AttachedNode {
-    /// Covers every read and commit of the process, so that its reads never move backwards.
+    /// Covers every read and commit through this attachment.
     pub session: Session,
+    pub identity: DatabaseIdentity,
     pub page_count: u64,
     readers: ForkSafeMutex<ReaderPool>,
     /// Set once a reader has found the node with another history (invariant 12).
@@ -61,6 +62,7 @@ impl AttachedNode {
         reader.set_read_mode(ReadMode::WithoutReadahead);
         Ok(Self {
             session: Session::default(),
+            identity: reader.identity(),
             page_count: reader.page_count(),
             readers: ForkSafeMutex::new(ReaderPool {
                 template: reader.try_clone()?,

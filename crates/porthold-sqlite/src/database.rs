@@ -16,6 +16,7 @@ use crate::attached::{AttachedNode, FileVersion, NodeAddress};
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::{self, ForkGuard, ForkSafeMutex};
 use crate::options::{ConnectionOptions, Location, UriOptions};
+use crate::process_token::ProcessToken;
 use crate::store::{Backend, EmbeddedCompute, Store};
 
 /// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
@@ -75,7 +76,8 @@ impl Database {
     }
 
     /// Opens the database `name` on a compute that the caller has started, such as one on other
-    /// services. Writes succeed while the compute is the primary.
+    /// services. Writes succeed while the compute is the primary. Its reads do not wait for the
+    /// process's commits through other computes.
     ///
     /// # Errors
     ///
@@ -85,6 +87,7 @@ impl Database {
         let store = Store::new(
             name,
             Backend::Embedded(EmbeddedCompute { compute, _fork_guard: ForkGuard::new()? }),
+            ProcessToken::default(),
         )?;
         Ok(Self::create_handle(Arc::new(store), false))
     }
@@ -275,10 +278,11 @@ fn open_store(
     if let Some(cache_size) = options.cache_size {
         cluster.config.cache.capacity_bytes = cache_size.as_u64();
     }
+    let process_token = ProcessToken::new(cluster.cluster().get_identity());
     let compute =
         run_outside_runtime(|| BlockingCompute::start(timeout, cluster.open(OpenMode::Replica)))?;
     let backend = Backend::Embedded(EmbeddedCompute { compute, _fork_guard: fork_guard });
-    let store = Arc::new(Store::new(name, backend)?);
+    let store = Arc::new(Store::new(name, backend, process_token)?);
     *open_store = Arc::downgrade(&store);
     Ok(store)
 }
@@ -305,7 +309,8 @@ fn open_attached_store(
         }
     }
     let node = AttachedNode::attach(&key.0, options.connection.timeout)?;
-    let store = Arc::new(Store::new(name, Backend::Attached(node.into()))?);
+    let process_token = ProcessToken::new(node.identity);
+    let store = Arc::new(Store::new(name, Backend::Attached(node.into()), process_token)?);
     check_store(&store, name, options)?;
     // Another thread may have attached meanwhile. The replaced entries are dropped outside the lock.
     let (store, _replaced_entries) = ATTACHED_STORES.with_lock(|stores| {

@@ -1,6 +1,7 @@
 //! The errors of the Rust interface and of the VFS.
 
 use porthold_core::PageId;
+use rusqlite::ffi::{SQLITE_FULL, SQLITE_READONLY};
 
 /// A result with this crate's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -57,19 +58,23 @@ pub(crate) enum VfsError {
     /// The transaction has read a commit that did not become durable.
     #[error("{0}")]
     LostBase(String),
+    /// The node accepts the process's token for reads, and refuses it for the write lock.
+    #[error("{0}")]
+    ReadOnlyToken(String),
     #[error(transparent)]
     Cluster(#[from] porthold_core::Error),
 }
 
 impl From<VfsError> for Error {
     fn from(error: VfsError) -> Self {
-        Self::Cluster(match error {
-            VfsError::Cluster(error) => error,
-            VfsError::TooLarge(reason) => {
-                let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_FULL);
-                return rusqlite::Error::SqliteFailure(code, Some(reason)).into();
-            }
-            other => porthold_core::Error::Invalid(other.to_string()),
-        })
+        let create_sql_error = |code, reason| {
+            rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), Some(reason)).into()
+        };
+        match error {
+            VfsError::Cluster(error) => error.into(),
+            VfsError::TooLarge(reason) => create_sql_error(SQLITE_FULL, reason),
+            VfsError::ReadOnlyToken(reason) => create_sql_error(SQLITE_READONLY, reason),
+            other => porthold_core::Error::Invalid(other.to_string()).into(),
+        }
     }
 }

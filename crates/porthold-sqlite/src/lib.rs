@@ -3,7 +3,7 @@
 //!
 //! The process becomes a compute whose connections share one cache. A read transaction is a
 //! snapshot. A write transaction is one atomic commit of page differences, acknowledged when it is
-//! durable. `docs/sqlite.md` lists the URI parameters, the SQL functions and the limits.
+//! durable. `docs/reference/sqlite.md` lists the URI parameters, the SQL functions and the limits.
 //!
 //! ```no_run
 //! use porthold_sqlite::{Database, WriterQueue};
@@ -36,6 +36,7 @@ mod options;
 // Public for its fuzz target and tests.
 #[doc(hidden)]
 pub mod prefetch;
+mod process_token;
 mod queue;
 mod reader;
 mod session;

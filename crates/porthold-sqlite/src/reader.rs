@@ -66,7 +66,7 @@ impl<'a> StoreReader<'a> {
         Ok(Self { store, source })
     }
 
-    /// Returns an LSN that covers every read and commit of this process. It never waits.
+    /// Returns an LSN that covers every read and commit of this store. It never waits.
     pub fn get_visible_lsn(&mut self) -> Lsn {
         match &mut self.source {
             Source::Embedded(compute) => compute.cache().visible_lsn(),
@@ -85,6 +85,7 @@ impl<'a> StoreReader<'a> {
         if let Source::Attached(attached) = &self.source {
             attached.node.session.advance_token(lsn);
         }
+        self.store.process_token.advance_to(lsn);
     }
 
     /// Asks the cache to load the newest version of `page`.
@@ -98,18 +99,20 @@ impl<'a> StoreReader<'a> {
 
     #[inline]
     pub fn take_snapshot(&mut self, position: Position, timeout: Duration) -> Result<Lsn> {
-        match &mut self.source {
+        let lsn = match &mut self.source {
             Source::Embedded(compute) => match compute.try_snapshot(position)? {
-                Some(snapshot) => Ok(snapshot.lsn()),
+                Some(snapshot) => snapshot.lsn(),
                 None => {
                     let snapshot = compute.snapshot(position, Deadline::now() + timeout);
-                    Ok(self.store.block_on(snapshot)?.lsn())
+                    self.store.block_on(snapshot)?.lsn()
                 }
             },
             Source::Attached(attached) => attached.run_request(timeout, |reader, session| {
                 Ok(reader.snapshot(session, convert_position(position))?.lsn())
-            }),
-        }
+            })?,
+        };
+        self.store.process_token.advance_to(lsn);
+        Ok(lsn)
     }
 
     /// Like [`Self::take_snapshot`], but stops waiting once `check_cancellation` fails.
@@ -142,9 +145,23 @@ impl<'a> StoreReader<'a> {
         Ok(snapshot.lsn())
     }
 
-    /// Returns the snapshot of a new read transaction.
+    /// Returns the snapshot of a new read transaction. Unless its LSN is fixed, it includes all that
+    /// the process has read or committed.
     #[inline]
     pub fn take_read_snapshot(&mut self, options: &ConnectionOptions) -> Result<Lsn> {
+        let required_lsn = self.store.process_token.get_required_lsn();
+        let lsn = self.take_store_snapshot(options)?;
+        if lsn >= required_lsn || !matches!(options.position, Position::Min(_)) {
+            return Ok(lsn);
+        }
+        let lsn = self.take_snapshot(Position::Latest, options.timeout)?;
+        self.store.process_token.record_latest_snapshot(required_lsn);
+        Ok(lsn)
+    }
+
+    /// Like [`Self::take_read_snapshot`], without regard to the process's other stores.
+    #[inline]
+    fn take_store_snapshot(&mut self, options: &ConnectionOptions) -> Result<Lsn> {
         let &ConnectionOptions { position, timeout, .. } = options;
         // A node can lose the role at any time, and its writers' reads must not start to lag then.
         if options.follows_primary

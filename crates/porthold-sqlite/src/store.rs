@@ -15,6 +15,7 @@ use crate::ffi::ForkGuard;
 use crate::ffi::SharedQueue;
 use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, Superblock, decode_superblock, matches_name};
 use crate::lease::Lease;
+use crate::process_token::ProcessToken;
 use crate::reader::StoreReader;
 use crate::snapshot_holder::SnapshotHolder;
 use crate::view::View;
@@ -34,6 +35,7 @@ pub(crate) struct Store {
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
     pub lease: Lease,
+    pub process_token: ProcessToken,
     /// The queue of `porthold_execute`. Held while one is started.
     pub script_queue: Mutex<Weak<SharedQueue>>,
 }
@@ -60,7 +62,7 @@ pub(crate) struct Version {
 }
 
 impl Store {
-    pub fn new(name: &str, backend: Backend) -> Result<Self> {
+    pub fn new(name: &str, backend: Backend, process_token: ProcessToken) -> Result<Self> {
         if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains('\0') {
             return Err(Error::Invalid(format!(
                 "the database name {name:?} must have 1 to {MAX_NAME_BYTES} bytes, none of them 0"
@@ -73,6 +75,7 @@ impl Store {
             snapshot_holder: SnapshotHolder::default(),
             primary_count: Mutex::new(0),
             lease: Lease::new(),
+            process_token,
             script_queue: Mutex::default(),
         })
     }

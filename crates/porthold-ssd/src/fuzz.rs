@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::config::SsdConfig;
 use crate::format::{decode_chunk, decode_records, decode_slot, write_checksum};
-use crate::journal::{Block, BlockAddress, decode_superblock, parse_block};
+use crate::journal::{Block, BlockAddress, decode_journal_start, decode_spent_bytes, parse_block};
 use crate::layout::{BLOCK_BYTES, Layout, SlotId};
 use crate::store::{Candidate, Store};
 
@@ -19,7 +19,8 @@ pub fn fuzz_file_parsers(input: &[u8]) {
     config.record_memory_bytes = 1000;
     config.folds_patches = true;
     let layout = Layout::new(&config).expect("the size is valid");
-    _ = decode_superblock(input, config.database, &layout);
+    _ = decode_spent_bytes(input);
+    _ = decode_journal_start(input, config.database, &layout);
 
     let mut item = [&[0; 4], input].concat();
     write_checksum(&mut item);

@@ -1,4 +1,4 @@
-//! A tier of the page cache on a local SSD, which stays current under writes. See `docs/ssd-cache.md`.
+//! A tier of the page cache on a local SSD, which stays current under writes. See `docs/guide/ssd-cache.md`.
 //!
 //! An image is written once. Its later records are kept beside it, and the cache applies them on the next
 //! read. The tier can only save time (invariant 19): whatever it reads from the disk must carry the id that

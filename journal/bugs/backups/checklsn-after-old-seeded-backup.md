@@ -1,6 +1,6 @@
 # `CHECKLSN page 0` passes for a reverted page of an older backup with a `fill_seed`
 
-- **Found by** the tester of earlier leads, from what `checklsn-after-old-backup.md` does not cover. `docs/operations.md` promises a conflict for all pages.
+- **Found by** the tester of earlier leads, from what `checklsn-after-old-backup.md` does not cover. `docs/reference/restores.md` promises a conflict for all pages.
 - **Cause:** the import began with a discard of every page, which it skipped for such a backup, since a discard would zero the generated bytes.
 - **Fix:** the import's gap has a flag, and the cache reports the LSN after that gap for every page with no record. This replaces the discard, with or
   without a seed. A backup of such a database has a flag too, so the next import does the same.

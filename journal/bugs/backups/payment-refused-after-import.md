@@ -11,7 +11,7 @@ would have to wait before they are sequenced, in a queue that is ordered by dead
 
 **Test.** `commits_with_a_short_timeout_are_admitted_after_an_import` is expected to fail.
 
-**Two more designs were rejected by reading,** and neither was built. The refusal itself is the documented rule of [admission](../../../docs/request-layer.md#admission).
+**Two more designs were rejected by reading,** and neither was built. The refusal itself is the documented rule of [admission](../../../docs/internals/request-layer.md#admission).
 
 - To lower the bound to 500 ms once the queue has stood for seconds would refuse an import with a fixed window, which gets no refusal today.
 - To hold commits before the sequencer would starve a log whose syncs take over 500 ms, since it needs large batches. It would also delay resends, and make `submit` wait.

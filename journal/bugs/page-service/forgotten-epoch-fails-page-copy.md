@@ -1,7 +1,7 @@
 # A forgotten epoch fails an intact page copy after a restore (open)
 
 - **Found by** a developer, from a lead of [the tester of folds](../../leads/tester-folds.md). It is the remainder of [old-epoch-fails-restored-copy.md](old-epoch-fails-restored-copy.md).
-- **Promise:** An old page copy rebuilds from another if the log starts too late (`docs/page-service.md`).
+- **Promise:** An old page copy rebuilds from another if the log starts too late (`docs/internals/page-service.md`).
 - **Symptom:** One of three copies stayed down for a restore of one log disk, 1,100 epochs, a truncation and one more epoch. It then became `failed` with "the log has another history"
   in 92 of 120 starts, and rebuilt in the others. With 10 epochs it rebuilt in 60 of 60.
 - **Cause:** Its LSN is among the records that the restore kept unconfirmed. Without that epoch, `verify_history` cannot tell it from a copy of the lost history.

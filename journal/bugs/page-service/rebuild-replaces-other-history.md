@@ -1,7 +1,7 @@
 # A rebuild deletes the runs of a page copy of a lost history
 
 - **Found by** a developer, from a question in [forgotten-epoch-fails-page-copy.md](forgotten-epoch-fails-page-copy.md).
-- **Promise:** A page disk of another history makes the node `failed`, and no file changes: it may hold commits that the log has lost (`docs/page-service.md`).
+- **Promise:** A page disk of another history makes the node `failed`, and no file changes: it may hold commits that the log has lost (`docs/internals/page-service.md`).
 - **Symptom:** One of three copies had a commit that a restore dropped. It stayed down for 1,100 epochs, a truncation and one more epoch. In 6 of 20 starts it then rebuilt from a peer,
   and no file had the commit any more. With 10 epochs that happened in 0 of 20. With no further epoch and no `last-record` file, it happened in 2 of 20.
 - **Cause:** A log node answers a subscription below its start with `TOOOLD`, unless it can refute the client's saved position. `supervise` began the rebuild on that answer,

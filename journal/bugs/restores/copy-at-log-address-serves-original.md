@@ -16,4 +16,4 @@
 - **Cost:** Each call's first request has the three addresses. After a marked restore, a process that names most log nodes differently, as through proxies, is refused once, and must reach two of them to start.
 - **Not covered, by reading and not reproduced:** An unmarked copy, and one at two of the three addresses, pass for the original.
   A client cannot tell the second from a restore in place after which one node moved. Restore ids have since [replaced the comparison of terms](copy-fails-restored-log-node.md).
-  Neither is a known issue: `docs/log-service.md` keeps apart only a marked copy that shares one log address.
+  Neither is a known issue: `docs/internals/log-service.md` keeps apart only a marked copy that shares one log address.

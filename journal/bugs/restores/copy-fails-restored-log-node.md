@@ -1,7 +1,7 @@
 # A running copy fails a log node of its original
 
 - **Found by:** the tester of [the earlier fix](copy-at-log-address-serves-original.md). It is a remainder of that bug.
-- **Promise:** A marked copy may reuse the address of one stopped node of its original (`docs/log-service.md`).
+- **Promise:** A marked copy may reuse the address of one stopped node of its original (`docs/internals/log-service.md`).
 - **Symptom:** The original and the copy were each marked once. The original's `log-0` took its address back while the rest of the copy ran.
   - Another log node of the original failed with `the log has lost committed records`, in 8 of 10 runs. With an unrestored original, that happened in 1 of 13.
   - In the other 2 runs the copy did not start. The one with a log showed the same error in the copy.

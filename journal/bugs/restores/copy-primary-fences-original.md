@@ -1,7 +1,7 @@
 # A copy's primary commits to its original, or stops it
 
 - **Found by:** the tester of [the fix for the other direction](copy-at-log-address-serves-original.md). It is a remainder of that bug.
-- **Promise:** A marked copy may reuse the address of one stopped node of its original (`docs/log-service.md`).
+- **Promise:** A marked copy may reuse the address of one stopped node of its original (`docs/internals/log-service.md`).
 - **Symptom:** A copy ran at the addresses of the original's `log-0` and `page-0`. It stopped, those nodes returned, and the copy's `primary` started again.
   - With `--cold`, it fenced the original's primary, and its payment of 5,000 went into the original (12 of 12 runs). With only the address of `log-0`, it still fenced that primary (1 run).
   - Without `--cold`, two log nodes of the original failed with `the log has lost committed records` (3 of 3 runs).

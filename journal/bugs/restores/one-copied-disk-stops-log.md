@@ -4,7 +4,7 @@ The recovery tester found it in `3614bc6`. The build before it passes `tests/bug
 
 **Symptom.** One log node and one page copy were down, as after the loss of one machine of three. The other two log nodes restarted with their restart records,
 one of them on a current copy of its directory. Both stayed `loading` until the page node returned. That is within the failure budget,
-and `docs/log-service.md` says that this wait takes two copied disks.
+and `docs/internals/log-service.md` says that this wait takes two copied disks.
 
 **Cause.** `check_history` compares the number of copies with `(nodes.len() - 1) / 2`. `nodes` has only those that answered, so with two the bound is 0.
 

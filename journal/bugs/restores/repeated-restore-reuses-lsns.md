@@ -9,7 +9,7 @@ Each such restore uses one of the 127 default gaps.
 **Why no default excludes the rest.** After a reboot of all three, or `porthold down`, once every directory is copied back, both restores start from the same bytes, and a client's token is a bare LSN.
 The second must start above all that the first issued, and only the clock and chance differ between them.
 
-- A random gap is lower half of the time, and overlaps with the probability that `docs/operations.md` states.
+- A random gap is lower half of the time, and overlaps with the probability that `docs/reference/restores.md` states.
 - A gap from the clock needs a bound on the log's rate. At 1 GB/s, 2^53 LSNs last 104 days, so an older copy could not be restored. With a lower bound, a faster history always collides, and so does one after a clock step.
 - A file beside the data directory would outlive a reboot, but the documented service's user cannot write there.
 - A token that names its history would turn the collision into an error, but it is no longer an integer that JavaScript holds exactly. That changes every client.

@@ -6,6 +6,6 @@
 - **Cause, from the source:** Nothing refuses a blob behind a `RETURNING`, so the commit moves to `sqlite3_blob_close`, with no index too. The index then flushes with statements that look like outermost ones. A blob has no end event that sets `may_be_resetting`, so they are refused behind the closing blob.
 - **Fix:** Two rules replace `may_be_resetting`.
   - From the first row of an autocommit write until its end, the connection has `query_only`, which only a start event lifts. SQLite itself then refuses every write that no check has seen, such as this blob.
-  - A statement is part of the commit exactly while `sqlite3VtabInSync` holds. `private_state.rs` locates its fields with a virtual table on the scratch connection.
+  - A statement is part of the commit exactly while `sqlite3VtabInSync` holds. `private_state/` locates its fields with a virtual table on the scratch connection.
 - **Cost:** A writable blob behind an unfinished `RETURNING`, or behind another autocommit blob, fails with `SQLITE_READONLY` and no reason.
 - **Test:** `refuses_a_writable_blob_behind_an_unfinished_returning`, and `tests/bugs/manual/blob_close_loses_fts_commit.py`.

@@ -16,16 +16,22 @@ _COMPUTE_ROLES = ("primary", "replica")
 class ClusterFile(NamedTuple):
     path: Path
     database_id: str
+    # It changes at each restore. A file from before 0.5.0 has none.
+    incarnation: str | None
     # The address of each compute node, by name.
     compute_addresses: tuple[tuple[str, str], ...]
 
     def find_local_node(self) -> str:
         """Returns the first running compute node of this machine, or else its first."""
+        return next(iter(self.list_running_nodes()), _list_local_nodes(self)[0].name)
+
+    def list_running_nodes(self) -> list[str]:
+        """Returns the compute nodes that run on this machine."""
         nodes = _list_local_nodes(self)
-        running_nodes = (
-            node for node in nodes if _try_bind(node.family, node.address) == EADDRINUSE
-        )
-        return next(running_nodes, nodes[0]).name
+        return [node.name for node in nodes if _try_bind(node.family, node.address) == EADDRINUSE]
+
+    def has_same_identity(self, other: "ClusterFile") -> bool:
+        return (self.database_id, self.incarnation) == (other.database_id, other.incarnation)
 
 
 class _LocalNode(NamedTuple):
@@ -50,7 +56,7 @@ def _parse_file(path: Path, text: str) -> ClusterFile:
     table = tomllib.loads(text)
     computes = (node for node in table["node"] if node["role"] in _COMPUTE_ROLES)
     addresses = tuple((node["name"], node["address"]) for node in computes)
-    return ClusterFile(path, table["database"], addresses)
+    return ClusterFile(path, table["database"], table.get("incarnation"), addresses)
 
 
 @functools.lru_cache

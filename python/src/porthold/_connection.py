@@ -7,7 +7,7 @@ import sqlite3
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Self
 
-from ._extension import add_reason, add_reasons
+from ._extension import add_reason, add_reasons, raise_late_write_error
 
 # Literals, quoted names and comments match without a group, so their words are skipped.
 _TOKEN_PATTERN = re.compile(
@@ -42,14 +42,38 @@ def _is_returning_outside_transaction(connection: sqlite3.Connection, sql: str) 
     return not (begins_implicitly and keyword in _WRITE_KEYWORDS)
 
 
+@add_reasons
+def _wait_until_durable(connection: sqlite3.Connection) -> None:
+    """Waits for the commits that an open transaction has read, and fails if they are lost."""
+    try:
+        is_in_transaction = connection.in_transaction
+    except sqlite3.ProgrammingError:
+        # A cursor's attributes stay readable after its connection is closed.
+        return
+    if is_in_transaction:
+        # The extension makes any statement that returns rows wait.
+        sqlite3.Cursor(connection).execute("SELECT 1").close()
+
+
 class Cursor(sqlite3.Cursor):
     """Raises errors with Porthold's reason.
 
-    Outside a transaction, a write with RETURNING has committed when `execute` returns.
+    Outside a transaction, a write with RETURNING has committed when `execute` returns. Inside one,
+    `rowcount` and `lastrowid` wait until the commits that they depend on are durable.
     """
 
-    # The remaining rows of such a write.
+    # The remaining rows of a write with RETURNING that has committed.
     _committed_rows: Iterator[Any] | None = None
+
+    @property
+    def rowcount(self) -> int:
+        self._wait_until_durable()
+        return super().rowcount
+
+    @property
+    def lastrowid(self) -> int | None:
+        self._wait_until_durable()
+        return super().lastrowid
 
     def execute(self, sql: str, parameters: Any = (), /) -> Self:
         return self._run_statement(sqlite3.Cursor.execute, sql, parameters)
@@ -91,6 +115,9 @@ class Cursor(sqlite3.Cursor):
         self._committed_rows = None
         super().close()
 
+    def _wait_until_durable(self) -> None:
+        _wait_until_durable(self.connection)
+
     def _run_statement(self, method: Callable[..., Any], sql: str, parameters: Any) -> Self:
         self._committed_rows = None
         try:
@@ -100,6 +127,9 @@ class Cursor(sqlite3.Cursor):
                 method(self, sql, parameters)
         except sqlite3.Error as error:
             add_reason(error)
+            raise
+        except MemoryError:
+            raise_late_write_error()
             raise
         return self
 
@@ -126,6 +156,11 @@ class Connection(sqlite3.Connection):
         except sqlite3.Error as error:
             error.args = (str(error).removeprefix(_OPEN_ERROR_PREFIX),)
             raise
+
+    @property
+    def total_changes(self) -> int:
+        _wait_until_durable(self)
+        return super().total_changes
 
     def get_token(self) -> int:
         """Returns a session token that covers all that this connection has read or committed."""

@@ -50,11 +50,28 @@ def add_reason(error: sqlite3.Error) -> None:
     # At a virtual table's first use, SQLite replaces the extension's code with SQLITE_ABORT.
     if reported_code == 0 or not (is_same_code or code == sqlite3.SQLITE_ABORT):
         return
+    reason = _query_reason()
+    if reason not in str(error):
+        error.args = (f"{error} (porthold: {reason})",)
+
+
+def raise_late_write_error() -> None:
+    """Raises the real cause of a MemoryError that this thread has just got, if it is the extension.
+
+    SQLite accepts no code but SQLITE_NOMEM for a write that has run to its end.
+    """
+    if _open_library().porthold_sqlite_take_error_code() == sqlite3.SQLITE_NOMEM:
+        error = sqlite3.OperationalError(f"disk I/O error (porthold: {_query_reason()})")
+        error.sqlite_errorcode = sqlite3.SQLITE_IOERR_WRITE
+        error.sqlite_errorname = "SQLITE_IOERR_WRITE"
+        raise error from None
+
+
+def _query_reason() -> str:
     # The reason belongs to the thread. The failed connection may refuse its next statement.
     with contextlib.closing(sqlite3.connect(":memory:")) as connection:
         (reason,) = connection.execute("SELECT porthold_last_error()").fetchone()
-    if reason not in str(error):
-        error.args = (f"{error} (porthold: {reason})",)
+    return str(reason)
 
 
 def add_reasons(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
@@ -66,6 +83,9 @@ def add_reasons(function: Callable[_Parameters, _Result]) -> Callable[_Parameter
             return function(*arguments, **options)
         except sqlite3.Error as error:
             add_reason(error)
+            raise
+        except MemoryError:
+            raise_late_write_error()
             raise
 
     return call_function

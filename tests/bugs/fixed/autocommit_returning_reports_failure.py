@@ -1,6 +1,6 @@
 """With autocommit_returning=1, Python raises a failed commit in the calls that Django and SQLAlchemy make.
 
-They fetch a single row with fetchone, and several with fetchall. docs/sqlite.md relies on this.
+They fetch a single row with fetchone, and several with fetchall. docs/reference/sqlite.md relies on this.
 """
 
 import sqlite3

@@ -1,6 +1,6 @@
 """A running Rust client must follow a promotion of a replica that was added again at a new address.
 
-The replica is removed and added as docs/operations.md says, which needs no SIGHUP. With --control
+The replica is removed and added as docs/guide/replacement.md says, which needs no SIGHUP. With --control
 it keeps its address.
 """
 

@@ -5,37 +5,13 @@ precedes the second restore and the last start. With --control, the disk is inta
 """
 
 import os
-import shutil
-import signal
 import sys
 from pathlib import Path
 
 from cluster import Cluster, wait_until
-from log_support import has_recorded_ids, write_log
-from support import (
-    call_with_retry,
-    copy_directories,
-    forget_restore_lsns,
-    mark_restored,
-    start_nodes,
-)
-
-OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
-
-
-def start_cluster(nodes, names):
-    start_nodes(nodes, names)
-    assert nodes.wait_ready(60) is not None, nodes.list_unready()
-
-
-def send_payment(nodes, commit_id, amount):
-    payment = ("TXN.COMMIT", commit_id, "ADD", 1, 0, amount)
-    return call_with_retry(nodes, "primary", *payment, timeout=60)
-
-
-def stop_nodes(nodes):
-    for name in nodes.computes + nodes.pages + nodes.logs:
-        nodes.kill_node(name, signal.SIGTERM)
+from log_support import write_log
+from restore_support import OPTIONS, save_rebuilt_disk, send_payment, start_cluster, stop_nodes
+from support import copy_directories, forget_restore_lsns, mark_restored, start_nodes
 
 
 def remove_restart_records(nodes):
@@ -48,17 +24,7 @@ with Cluster(*OPTIONS).create() as nodes:
     stop_nodes(nodes)
     copy_directories(nodes, nodes.nodes, ".", "copy")
     mark_restored(nodes, 1 << 46)
-    start_cluster(nodes, nodes.nodes)
-    nodes.kill_node("log-2")
-    directory = Path(nodes.directory, "log-2", "data")
-    shutil.rmtree(directory.parent)
-    start_cluster(nodes, ["log-2"])
-    assert isinstance(send_payment(nodes, "payment", 10), int)
-    # More than half a segment, so that log-2 saves a file of commit ids and its manifest.
-    write_log(nodes, 34)
-    assert wait_until(lambda: has_recorded_ids(directory), 60) is not None, "no id file"
-    stop_nodes(nodes)
-    copy_directories(nodes, ["log-2"], ".", "old")
+    save_rebuilt_disk(nodes)
 
     copy_directories(nodes, nodes.nodes, "copy", ".")
     remove_restart_records(nodes)

@@ -1,4 +1,4 @@
-"""neondatabase/neon 1403: docs/operations.md says that the log is kept until two copies of every shard hold it."""
+"""neondatabase/neon 1403: docs/reference/resources.md says that the log is kept until two copies of every shard hold it."""
 
 from cluster import Cluster, wait_until
 from support import exit_with_result, write_random_pages

@@ -1,6 +1,6 @@
 """A running SQLite process must survive the documented replacement of both page nodes.
 
-Each node is replaced as docs/operations.md says, one at a time, at a new address. With --logs, the
+Each node is replaced as docs/guide/maintenance.md says, one at a time, at a new address. With --logs, the
 log nodes are replaced instead. With --control, each keeps its address.
 """
 

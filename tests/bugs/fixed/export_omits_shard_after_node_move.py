@@ -1,6 +1,6 @@
 """An export omits a whole shard, and exits 0, if a page node's address now serves another shard.
 
-Two page nodes are replaced, one at a time, by the steps of docs/operations.md, while an export runs. The second
+Two page nodes are replaced, one at a time, by the steps of docs/guide/maintenance.md, while an export runs. The second
 replacement takes the address that the first has freed. With --control it takes an unused address.
 With --stale-file the export starts after both replacements, from an earlier copy of the cluster file.
 """

@@ -16,8 +16,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from network import CLONE_NEWNET, run_ip_commands
+from restore_support import start_cluster
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
-from support import execute_in_process, kill_nodes, mark_restored, start_nodes, start_sqlite_process
+from support import execute_in_process, kill_nodes, mark_restored, start_sqlite_process
 
 
 def start_thread(function, *arguments):
@@ -46,11 +47,6 @@ def forward_port(remote_thread, port):
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-def start_cluster(nodes):
-    start_nodes(nodes, nodes.nodes)
-    assert nodes.wait_ready(60) is not None, nodes.list_unready()
-
-
 def create_namespace():
     assert ctypes.CDLL(None).unshare(CLONE_NEWNET) == 0
     run_ip_commands(["link set lo up"])
@@ -74,8 +70,8 @@ def delete_from_copy(is_marked):
         with restored:
             if is_marked:
                 mark_restored(restored)
-            start_cluster(original)
-            remote_thread.submit(start_cluster, restored).result()
+            start_cluster(original, original.nodes)
+            remote_thread.submit(start_cluster, restored, restored.nodes).result()
             path, text = Path(restored.directory, "forwarded.toml"), Path(restored.file).read_text()
             path.write_text(
                 re.sub(r"127\.0\.0\.1:(\d+)", lambda it: forward_port(remote_thread, int(it[1])), text)

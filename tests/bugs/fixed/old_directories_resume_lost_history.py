@@ -10,26 +10,8 @@ import sys
 from pathlib import Path
 
 from cluster import BINARY, Cluster, wait_until
-from support import (
-    call_with_retry,
-    copy_directories,
-    kill_nodes,
-    read_number,
-    start_nodes,
-)
-
-OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
-
-
-def start_cluster(nodes, names):
-    start_nodes(nodes, names)
-    assert nodes.wait_ready(60) is not None, nodes.list_unready()
-
-
-def send_payment(nodes, commit_id, amount, timeout=60):
-    payment = ("TXN.COMMIT", commit_id, "ADD", 1, 0, amount)
-    return call_with_retry(nodes, "primary", *payment, timeout=timeout)
-
+from restore_support import OPTIONS, send_payment, start_cluster
+from support import copy_directories, kill_nodes, read_number, start_nodes
 
 with Cluster(*OPTIONS).create() as nodes:
     assert isinstance(send_payment(nodes, "first", 100), int)

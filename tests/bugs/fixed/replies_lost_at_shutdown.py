@@ -1,6 +1,6 @@
 """https://github.com/tarantool/tarantool/issues/5924: a graceful shutdown drops the replies of requests that it has executed.
 
-docs/protocol.md says that after SIGTERM the port answers the running requests for up to 2 s. One multiplexed connection sends
+docs/reference/limits.md says that after SIGTERM the port answers the running requests. One multiplexed connection sends
 a commit every millisecond, and receives at 50 Mbit/s. It sends one read of 1 to 128 cached pages (at most 0.17 s on that link),
 and the primary gets SIGTERM as the first byte of its reply arrives. That reply must arrive whole, and so must the reply of every
 commit that took effect. In the control, the client sends nothing after the read.

@@ -6,15 +6,11 @@ from before the restore is still open. With --control, the nodes only restart.
 
 from pathlib import Path
 
+from restore_support import start_cluster
 from sqlite_support import IS_CONTROL, connect_database, run_main, start_services
-from support import copy_directories, copy_incarnation, kill_nodes, mark_restored, start_nodes
+from support import copy_directories, copy_incarnation, kill_nodes, mark_restored
 
 COMMIT_COUNT = 50
-
-
-def start_cluster(nodes):
-    start_nodes(nodes, nodes.nodes)
-    assert nodes.wait_ready(60) is not None, nodes.list_unready()
 
 
 def main():
@@ -26,7 +22,7 @@ def main():
         writer.close()
         kill_nodes(nodes, nodes.nodes)
         copy_directories(nodes, nodes.nodes, ".", "copy")
-        start_cluster(nodes)
+        start_cluster(nodes, nodes.nodes)
 
         old_reader = connect_database(nodes.file, "role=replica")
         writer = connect_database(path, "role=primary&takeover=1")
@@ -38,7 +34,7 @@ def main():
             copy_directories(nodes, nodes.nodes, "copy", ".")
             mark_restored(nodes)
             copy_incarnation(nodes, path)
-        start_cluster(nodes)
+        start_cluster(nodes, nodes.nodes)
 
         writer = connect_database(path, "role=primary&takeover=1")
         reader = connect_database(nodes.file, "role=replica")

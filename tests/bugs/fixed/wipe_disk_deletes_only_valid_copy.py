@@ -71,7 +71,7 @@ try:
             ],
         )
     time.sleep(3)
-    # A disk restore that leaves page-1 newer than the log (docs/operations.md, Restoring disks, step 2).
+    # A disk restore that leaves page-1 newer than the log (docs/guide/backups.md, Restoring disks, step 2).
     names = ["log-0", "log-1", "log-2", "page-0"]
     run_command("fault", "kill", "*")
     for name in names:

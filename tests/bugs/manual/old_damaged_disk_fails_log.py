@@ -4,39 +4,15 @@ Its manifest names no restore. OLD_PORTHOLD_BIN must name a build of 0.3.0. With
 """
 
 import os
-import shutil
-import signal
 import subprocess
 import sys
 from pathlib import Path
 
 import cluster
 from cluster import Cluster, wait_until
-from log_support import has_recorded_ids, write_log
-from support import (
-    call_with_retry,
-    copy_directories,
-    mark_restored,
-    start_nodes,
-)
-
-OPTIONS = ("--replicas", 0, "--shards", 1, "--cache-size", "8MiB")
-
-
-def start_cluster(nodes, names):
-    start_nodes(nodes, names)
-    assert nodes.wait_ready(60) is not None, nodes.list_unready()
-
-
-def send_payment(nodes, commit_id, amount, timeout=60):
-    payment = ("TXN.COMMIT", commit_id, "ADD", 1, 0, amount)
-    return call_with_retry(nodes, "primary", *payment, timeout=timeout)
-
-
-def stop_nodes(nodes):
-    for name in nodes.computes + nodes.pages + nodes.logs:
-        nodes.kill_node(name, signal.SIGTERM)
-
+from log_support import write_log
+from restore_support import OPTIONS, save_rebuilt_disk, send_payment, start_cluster, stop_nodes
+from support import copy_directories, mark_restored
 
 cluster.BINARY = os.environ["OLD_PORTHOLD_BIN"]
 with Cluster(*OPTIONS).create() as nodes:
@@ -46,17 +22,7 @@ with Cluster(*OPTIONS).create() as nodes:
     directories = [Path(nodes.directory, name) for name in nodes.logs]
     command = [cluster.BINARY, "mark-restored", "--above", str(1 << 46), *directories]
     subprocess.run(command, check=True)
-    start_cluster(nodes, nodes.nodes)
-    nodes.kill_node("log-2")
-    directory = Path(nodes.directory, "log-2", "data")
-    shutil.rmtree(directory.parent)
-    start_cluster(nodes, ["log-2"])
-    assert isinstance(send_payment(nodes, "payment", 10), int)
-    # More than half a segment, so that log-2 saves a file of commit ids and its manifest.
-    write_log(nodes, 34)
-    assert wait_until(lambda: has_recorded_ids(directory), 60) is not None, "no id file"
-    stop_nodes(nodes)
-    copy_directories(nodes, ["log-2"], ".", "old")
+    save_rebuilt_disk(nodes)
 
     cluster.BINARY = os.environ["PORTHOLD_BIN"]
     copy_directories(nodes, nodes.nodes, "copy", ".")

@@ -75,6 +75,7 @@ impl<F: FnMut(usize)> Read<'_, F> {
         let response = reservation.send_expiring_command(
             self.deadline,
             self.expires_at,
+            matches!(self.position, Position::Latest),
             PackedRead::WORD_COUNT,
             |output| read.encode_command(self.slices.iter().map(pack_slice), output),
         );

@@ -13,7 +13,6 @@ use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use super::link::REPLY_GRACE;
-use super::pacing::TARGET_BATCH_REQUESTS;
 use super::state::{Caller, Request, RequestKind, Response, Shared, State, WINDOW_PERMITS};
 
 const BYTES_PER_PERMIT: usize = 16 << 10;
@@ -257,7 +256,13 @@ impl<'a> Reservation<'a> {
         word_count: usize,
         encode_command: impl FnOnce(&mut Vec<u8>),
     ) -> PendingResponse<'a> {
-        self.send_expiring_command(deadline, deadline + REPLY_GRACE, word_count, encode_command)
+        self.send_expiring_command(
+            deadline,
+            deadline + REPLY_GRACE,
+            false,
+            word_count,
+            encode_command,
+        )
     }
 
     /// As [`Self::send_command`]. The response is [`Response::Lost`] if none arrives by `expires_at`.
@@ -266,6 +271,7 @@ impl<'a> Reservation<'a> {
         mut self,
         deadline: Instant,
         expires_at: Instant,
+        is_latest_read: bool,
         word_count: usize,
         encode_command: impl FnOnce(&mut Vec<u8>),
     ) -> PendingResponse<'a> {
@@ -294,12 +300,12 @@ impl<'a> Reservation<'a> {
             endpoints.start_attempt(node_index);
             put_tag(&mut node.batch, tag, word_count);
             encode_command(&mut node.batch);
-            node.batch_request_count += 1;
+            let may_send = node.batch_size.add_request(is_latest_read);
             let is_next_expiry = node.next_expiry.is_none_or(|expiry| expires_at < expiry);
             if is_next_expiry {
                 node.next_expiry = Some(expires_at);
             }
-            if is_next_expiry || matches!(node.batch_request_count, 1 | TARGET_BATCH_REQUESTS) {
+            if is_next_expiry || may_send {
                 link_waker = node.link_waker.take();
             }
         } else {

@@ -20,7 +20,7 @@ use super::NodeAddress;
 use super::call::describe_no_reply;
 use super::handshake::Handshake;
 use super::heartbeat::{Heartbeat, IDLE_INTERVAL, LATE_COMMIT_AGE, Urgency};
-use super::pacing::{Pacer, TARGET_BATCH_REQUESTS};
+use super::pacing::{BatchSize, Pacer, TARGET_BATCH_REQUESTS};
 use super::rotation::{MAX_CONNECTIONS, Rotation};
 use super::socket::{RETAINED_BYTES, Socket};
 use super::state::{Caller, Node, RequestKind, Response, Shared, State};
@@ -261,17 +261,17 @@ impl<'a> Link<'a> {
         let State { nodes, endpoints, statistics, primary_index, .. } = &mut *guard;
         let node = &mut nodes[self.index];
         node.link_waker.get_or_insert_with(|| context.waker().clone());
-        if node.batch_request_count == 0 {
+        let request_count = node.batch_size.request_count;
+        if request_count == 0 {
             return Ok(());
         }
         if self.tick.deadline() > now + TICK_INTERVAL {
             self.tick.as_mut().reset(now + TICK_INTERVAL);
         }
-        let request_count = node.batch_request_count;
         let owed_count = endpoints.count_attempts(self.index) - request_count;
         if owed_count > 0
             && self.rotation.is_batch_unanswered()
-            && self.pacer.poll_release(context, request_count, now).is_pending()
+            && self.pacer.poll_release(context, node.batch_size, now).is_pending()
         {
             return Ok(());
         }
@@ -283,7 +283,7 @@ impl<'a> Link<'a> {
         };
         std::mem::swap(output, &mut node.batch);
         self.batch_tags = (self.batch_tags.1, statistics.request_count);
-        node.batch_request_count = 0;
+        node.batch_size = BatchSize::default();
         node.sent_request_count += request_count as u64;
         node.sent_batch_count += 1;
         self.heartbeat.request_count += request_count;
@@ -383,7 +383,7 @@ impl<'a> Link<'a> {
         node.commit_window.update_slots(now);
         self.lost_at = (liveness == Liveness::Lost).then(|| self.lost_at.unwrap_or(now));
         if now >= first_deadline + REPLY_GRACE && self.probed_at < first_deadline {
-            if node.batch_request_count == 0 || self.pacer.batch_sent_at > first_deadline {
+            if node.batch_size.request_count == 0 || self.pacer.batch_sent_at > first_deadline {
                 self.sockets.iter_mut().for_each(Socket::send_probe);
                 self.probed_at = now;
             } else {
@@ -454,7 +454,8 @@ impl Drop for Link<'_> {
         let State { nodes, endpoints, .. } = &mut *guard;
         let (node, mut permit_count) = (&mut nodes[self.index], 0);
         (node.is_reachable, node.link_waker) = (false, None);
-        (node.batch, node.batch_request_count) = (Vec::new(), 0);
+        node.batch = Vec::new();
+        node.batch_size = BatchSize::default();
         node.requests.retain(|_, request| {
             if request.sent_at.take().is_some() {
                 node.commit_window.release_slot();

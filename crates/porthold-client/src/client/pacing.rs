@@ -11,6 +11,9 @@ use tokio::time::Instant;
 
 /// A batch of this many requests is never held.
 pub(super) const TARGET_BATCH_REQUESTS: usize = 64;
+/// The same for a batch with a `LATEST` read. Its wait for the log leaves the sessions less time for their
+/// steps, so they run out before the node's processor does. See `journal/design/latest-reads.md`.
+const LATEST_TARGET_BATCH_REQUESTS: usize = 16;
 /// A link that sends this many requests in a tick, or about 50,000 a second, is busy.
 const BUSY_TICK_REQUESTS: usize = 1000;
 /// A busy link whose batches have this mean size is waiting for its node, which is near saturation.
@@ -20,6 +23,31 @@ const SPIN_TIME: Duration = Duration::from_millis(1);
 /// A spinning link holds a batch for this many times `max_batch_delay`. Its node takes longer than that
 /// to answer, and a second batch would only queue there.
 const SPINNING_DELAY_FACTOR: u32 = 4;
+
+/// The requests that no connection has taken yet.
+#[derive(Clone, Copy, Default)]
+pub(super) struct BatchSize {
+    pub request_count: usize,
+    has_latest_read: bool,
+}
+
+impl BatchSize {
+    /// Counts one more request. Returns whether that began the batch or made it full.
+    #[inline]
+    pub fn add_request(&mut self, is_latest_read: bool) -> bool {
+        let was_full = self.is_full();
+        self.request_count += 1;
+        self.has_latest_read |= is_latest_read;
+        self.request_count == 1 || self.is_full() != was_full
+    }
+
+    #[inline]
+    fn is_full(self) -> bool {
+        let target_count =
+            if self.has_latest_read { LATEST_TARGET_BATCH_REQUESTS } else { TARGET_BATCH_REQUESTS };
+        self.request_count >= target_count
+    }
+}
 
 pub(super) struct Pacer {
     max_batch_delay: Duration,
@@ -67,16 +95,16 @@ impl Pacer {
         self.is_spinning && now < self.batch_sent_at + SPIN_TIME
     }
 
-    /// Resolves once a batch of `request_count` may follow one that is unanswered.
+    /// Resolves once a batch of `size` may follow one that is unanswered.
     pub fn poll_release(
         &mut self,
         context: &mut Context<'_>,
-        request_count: usize,
+        size: BatchSize,
         now: Instant,
     ) -> Poll<()> {
         let delay_factor = if self.is_spinning { SPINNING_DELAY_FACTOR } else { 1 };
         let end = self.batch_sent_at + self.max_batch_delay * delay_factor;
-        if !self.is_busy || request_count >= TARGET_BATCH_REQUESTS || now >= end {
+        if !self.is_busy || size.is_full() || now >= end {
             Poll::Ready(())
         } else if self.should_spin(now) {
             Poll::Pending
@@ -110,18 +138,40 @@ mod tests {
         pacer.handle_tick();
     }
 
+    fn create_size(request_count: usize) -> BatchSize {
+        BatchSize { request_count, has_latest_read: false }
+    }
+
+    #[test]
+    fn a_latest_read_lowers_the_size_at_which_a_batch_wakes_its_link() {
+        for (latest_number, full_number) in [(0, 64), (1, 16), (16, 16), (40, 40), (70, 64)] {
+            let mut size = BatchSize::default();
+            let numbers = (1..100).filter(|&number| size.add_request(number == latest_number));
+            assert_eq!(Vec::from_iter(numbers), [1, full_number], "latest_number={latest_number}");
+            assert!(size.is_full());
+        }
+    }
+
     #[tokio::test]
     async fn holds_only_a_small_batch_of_a_busy_link_and_only_for_the_delay() {
         let mut context = Context::from_waker(Waker::noop());
         for is_local in [false, true] {
             let mut pacer = Pacer::new(DELAY, is_local, Instant::now());
             run_tick(&mut pacer, 99, 10, 1);
-            assert!(pacer.poll_release(&mut context, 1, Instant::now()).is_ready());
+            assert!(pacer.poll_release(&mut context, create_size(1), Instant::now()).is_ready());
             run_tick(&mut pacer, 100, 10, 1);
             let now = Instant::now();
-            assert!(pacer.poll_release(&mut context, TARGET_BATCH_REQUESTS - 1, now).is_pending());
-            assert!(pacer.poll_release(&mut context, TARGET_BATCH_REQUESTS, now).is_ready());
-            assert!(pacer.poll_release(&mut context, 1, now + DELAY).is_ready());
+            assert!(
+                pacer
+                    .poll_release(&mut context, create_size(TARGET_BATCH_REQUESTS - 1), now)
+                    .is_pending()
+            );
+            assert!(
+                pacer
+                    .poll_release(&mut context, create_size(TARGET_BATCH_REQUESTS), now)
+                    .is_ready()
+            );
+            assert!(pacer.poll_release(&mut context, create_size(1), now + DELAY).is_ready());
         }
     }
 

@@ -191,7 +191,7 @@ impl Query<'_> {
 
     /// Sends the query to the replica that owns the page `key`, so that each replica caches only its
     /// part of the data. Give queries that read the same pages the same key, such as an account's
-    /// first page. The key need not be read, and affects speed only. See `docs/fleet-cache.md`.
+    /// first page. The key need not be read, and affects speed only. See `docs/guide/fleet-cache.md`.
     pub fn with_key(self, key: PageId) -> Self {
         Self { routing: Routing::Key(key), ..self }
     }

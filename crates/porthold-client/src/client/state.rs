@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::call::describe_no_reply;
 use super::commit_window::CommitWindow;
+use super::pacing::BatchSize;
 use super::resend_limit::ResendLimit;
 use super::{ClientOptions, ClientStatistics, NodeAddress, Pages, link};
 
@@ -67,9 +68,9 @@ pub(super) struct Node {
     pub commit_window: CommitWindow,
     /// By tag. No tag is used twice, so a late or duplicate reply cannot match another request.
     pub requests: FxHashMap<u64, Request>,
-    /// The encoded requests that no connection has taken yet, and their number.
+    /// The encoded requests that no connection has taken yet.
     pub batch: Vec<u8>,
-    pub batch_request_count: usize,
+    pub batch_size: BatchSize,
     pub sent_request_count: u64,
     pub sent_batch_count: u64,
     /// No waiting call expires before this time. The link keeps one timer for it.
@@ -173,7 +174,7 @@ impl Shared {
             commit_window: CommitWindow::new(Instant::now()),
             requests: FxHashMap::default(),
             batch: Vec::new(),
-            batch_request_count: 0,
+            batch_size: BatchSize::default(),
             sent_request_count: 0,
             sent_batch_count: 0,
             next_expiry: None,

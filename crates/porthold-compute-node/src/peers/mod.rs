@@ -1,6 +1,7 @@
-//! The replicas' memory as one cache. See `docs/fleet-cache.md`.
+//! The replicas' memory as one cache. See `docs/internals/fleet-cache.md`.
 
 pub(crate) mod handover;
 pub(crate) mod membership;
 mod network;
+mod polling;
 pub(crate) mod reads;

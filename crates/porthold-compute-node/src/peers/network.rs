@@ -19,6 +19,7 @@ use porthold_server::NodeContext;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::membership::Membership;
+use super::polling::Poller;
 
 /// The most frames that one connection holds for their injected delay.
 const MAX_DELAYED_FRAMES: usize = 1024;
@@ -71,6 +72,10 @@ impl PeerNetwork for AdminPorts {
         self.pages.get_applied_lsn(page).is_some()
     }
 
+    fn is_cold_start(&self) -> bool {
+        self.membership.is_cold_start()
+    }
+
     fn is_worker_backlogged(&self) -> bool {
         crate::queue_delay::is_worker_backlogged()
     }
@@ -97,13 +102,14 @@ pub(super) struct FramedPeer {
     frames: FramedConnection,
     /// The received frames that wait for an injected delay.
     delayed_frames: Option<(DelayQueue<Bytes>, LazyTimer)>,
+    poller: Poller,
     _permit: OwnedSemaphorePermit,
 }
 
 impl FramedPeer {
     pub(super) fn new(mut frames: FramedConnection, permit: OwnedSemaphorePermit) -> Self {
         frames.codec_mut().max_body_bytes = MAX_FRAME_BYTES;
-        Self { frames, delayed_frames: None, _permit: permit }
+        Self { frames, delayed_frames: None, poller: Poller::default(), _permit: permit }
     }
 
     /// Holds each received frame of requests for `delay`.
@@ -124,13 +130,25 @@ fn receive_frame(frames: &mut FramedConnection, context: &mut Context<'_>) -> Po
 impl PeerConnection for FramedPeer {
     fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
         let Some((queue, timer)) = &mut self.delayed_frames else {
-            return receive_frame(&mut self.frames, context);
+            let frame = receive_frame(&mut self.frames, context);
+            if frame.is_ready() {
+                self.poller.record_frame();
+            } else {
+                self.poller.schedule_poll(context);
+            }
+            return frame;
         };
         while queue.len() < MAX_DELAYED_FRAMES
             && let Poll::Ready(frame) = receive_frame(&mut self.frames, context)?
         {
+            self.poller.record_frame();
             let header = PeerRequestHeader::decode(&mut &frame[..])?;
             queue.push_with_sender_clock(frame, Duration::from_micros(header.clock_micros));
+        }
+        if let Some(frame) = queue.pop_due(Instant::now()) {
+            return Poll::Ready(Ok(frame));
+        } else if self.poller.schedule_poll(context) {
+            return Poll::Pending;
         }
         let Some(due_at) = queue.get_next_due() else { return Poll::Pending };
         ready!(timer.poll_until(context, due_at))?;

@@ -8,10 +8,7 @@ use porthold_core::PageId;
 use tokio::time::{Instant, sleep};
 
 use super::add_jitter;
-use super::pacer::{Pacer, Round};
-
-/// A peer answers at once, so this bounds the time for which one batch of pages delays queries.
-const MAX_PEER_CONCURRENCY: usize = 32;
+use super::pacer::{Pacer, PeerWindow, Round};
 
 #[derive(Clone, Copy)]
 pub(crate) struct LoadOptions {
@@ -39,13 +36,14 @@ impl PacedLoader {
         options: LoadOptions,
     ) {
         let LoadOptions { may_evict, is_from_peers } = options;
-        let max_concurrency = if is_from_peers { MAX_PEER_CONCURRENCY } else { usize::MAX };
+        let mut peer_window = PeerWindow::default();
         let mut pacer = Pacer::new();
         loop {
             self.pending_pages.store(pages.len() as u64, Relaxed);
             let round_size = pacer.round_pages().min(pages.len());
             let round_pages = pages[..round_size].iter().copied();
             pages = &pages[round_size..];
+            let max_concurrency = if is_from_peers { peer_window.get_size() } else { usize::MAX };
             let start = Instant::now();
             if may_evict {
                 cache.load_pages(round_pages, round_size.min(max_concurrency)).await;
@@ -60,6 +58,7 @@ impl PacedLoader {
             }
             let elapsed = start.elapsed();
             if is_from_peers {
+                peer_window.record_round(round_size, elapsed);
                 pacer.grow_round(elapsed);
             } else if pacer.record_round(Round { elapsed, fetch_latency, is_overloaded }) {
                 self.backoffs.fetch_add(1, Relaxed);

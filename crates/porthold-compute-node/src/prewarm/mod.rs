@@ -230,7 +230,7 @@ pub(crate) fn add_jitter(mean: Duration) -> Duration {
     mean.mul_f64(rand::random_range(0.75..1.25))
 }
 
-/// Runs `work` on a new thread whose priority is lowered by `niceness`.
+/// Runs `work` on a new thread whose priority is lowered by `niceness`. Fails if no thread can start.
 pub(crate) async fn run_with_niceness<T: Send + 'static>(
     niceness: i32,
     work: impl FnOnce() -> T + Send + 'static,
@@ -240,5 +240,11 @@ pub(crate) async fn run_with_niceness<T: Send + 'static>(
         let _ = rustix::process::nice(niceness);
         work()
     };
-    run_blocking(|| Ok(std::thread::spawn(run_work).join().expect("the work panicked"))).await
+    run_blocking(|| {
+        let thread = std::thread::Builder::new()
+            .spawn(run_work)
+            .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+        Ok(thread.join().expect("the work panicked"))
+    })
+    .await
 }

@@ -72,6 +72,31 @@ impl Pacer {
     }
 }
 
+/// The pages in flight while a list is loaded from other replicas. A near peer answers at once, so a small
+/// window bounds the time for which one batch delays queries. A distant one needs a larger window.
+#[derive(Default)]
+pub(super) struct PeerWindow {
+    min_round_trip: Option<Duration>,
+}
+
+impl PeerWindow {
+    const MIN_SIZE: usize = 32;
+    const TARGET_PAGES_PER_SECOND: f64 = 25_600.0;
+
+    pub(super) fn get_size(&self) -> usize {
+        let seconds = self.min_round_trip.unwrap_or_default().as_secs_f64();
+        ((seconds * Self::TARGET_PAGES_PER_SECOND) as usize).clamp(Self::MIN_SIZE, MAX_ROUND_PAGES)
+    }
+
+    /// Records that a round of `page_count` pages took `elapsed` with the current window.
+    pub(super) fn record_round(&mut self, page_count: usize, elapsed: Duration) {
+        let round_trip = elapsed / page_count.div_ceil(self.get_size()) as u32;
+        // The minimum rises, since a round whose pages were resident takes no round trip.
+        let raise = |old: Duration| old + Duration::from_micros(100);
+        self.min_round_trip = Some(self.min_round_trip.map_or(round_trip, raise).min(round_trip));
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -99,6 +124,21 @@ mod tests {
         for round in congested_rounds {
             assert_eq!(run_rounds(&mut pacer, FAST_ROUND, 100), 51_200);
             assert!(run_rounds(&mut pacer, round, 6) < 80);
+        }
+    }
+
+    #[test]
+    fn peer_window_grows_with_the_round_trip_but_not_with_a_stall() {
+        for (round_trip_us, expected_size) in [(500, 32), (4000, 102), (100_000, 512)] {
+            let mut window = PeerWindow::default();
+            let round_trip = Duration::from_micros(round_trip_us);
+            for _ in 0..10 {
+                let batch_count = MAX_ROUND_PAGES.div_ceil(window.get_size()) as u32;
+                window.record_round(MAX_ROUND_PAGES, batch_count * round_trip);
+            }
+            assert_eq!(window.get_size(), expected_size);
+            window.record_round(MAX_ROUND_PAGES, Duration::from_secs(1));
+            assert!(window.get_size() <= expected_size + 3);
         }
     }
 

@@ -1,5 +1,5 @@
 //! The report's `growth` key: each node's memory, disk and open files over time, beside the sizing
-//! rules of `docs/operations.md`.
+//! rules of `docs/reference/resources.md`.
 
 use std::collections::BTreeMap;
 

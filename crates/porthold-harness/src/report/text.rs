@@ -19,7 +19,8 @@ const MAX_LIST_ROWS: usize = 8;
 /// The text of a shorter run leaves out growth and the trend of latency.
 const MIN_TREND_SECONDS: f64 = 120.0;
 /// What served a miss, and the counter of those that it served.
-const MISS_SOURCES: [(&str, &str); 7] = [
+const MISS_SOURCES: [(&str, &str); 8] = [
+    ("SSD", "cache_copy_reads_total{source=\"ssd\",outcome=\"used\"}"),
     ("peer", "cache_copy_reads_total{source=\"peer\",outcome=\"used\"}"),
     ("previous owner", "cache_copy_reads_total{source=\"previous_owner\",outcome=\"used\"}"),
     ("one fetch", "cache_fetch_loads_total"),
@@ -163,6 +164,13 @@ impl Report {
                  {p99_us:.0} us at p99"
             );
             write_row(formatter, "overhead", text)?;
+        }
+        let relayed_bytes =
+            get_counter(&self.counters, Role::Replica, "relay_received_bytes_total");
+        if relayed_bytes > 0.0 {
+            let megabytes_per_second = compute_ratio(relayed_bytes, self.measured_s) / 1e6;
+            let text = format!("{megabytes_per_second:.1} MB/s of the log between replicas");
+            write_row(formatter, "relays", text)?;
         }
         self.write_miss_sources(formatter)?;
         for interval in self.intervals.iter().filter(|_| self.intervals.len() > 1) {

@@ -1,6 +1,6 @@
 //! The scenarios embedded in the binary.
 
-pub const SCENARIOS: [(&str, &str); 20] = [
+pub const SCENARIOS: [(&str, &str); 22] = [
     ("payments", include_str!("../../scenarios/payments.toml")),
     ("payments-stored", include_str!("../../scenarios/payments-stored.toml")),
     ("payments-lag", include_str!("../../scenarios/payments-lag.toml")),
@@ -21,6 +21,8 @@ pub const SCENARIOS: [(&str, &str); 20] = [
     ("chaos-peers", include_str!("../../scenarios/chaos-peers.toml")),
     ("chaos-ssd", include_str!("../../scenarios/chaos-ssd.toml")),
     ("chaos-relays", include_str!("../../scenarios/chaos-relays.toml")),
+    ("chaos-tiers", include_str!("../../scenarios/chaos-tiers.toml")),
+    ("chaos-tiers-shared-memory", include_str!("../../scenarios/chaos-tiers-shared-memory.toml")),
 ];
 
 pub fn find_scenario(name: &str) -> Option<&'static str> {

@@ -16,6 +16,7 @@ use prost::Message;
 use raft::eraftpb::Entry;
 
 use super::frame::{Frame, FrameView, Position, measure_frame};
+use super::read::SegmentFile;
 use super::rows::{Row, Rows};
 
 /// Charged for each payload in memory, which keeps part of a network buffer allocated.
@@ -49,7 +50,7 @@ pub(crate) struct EntryTable {
     /// The payloads of the last entries: at least those not yet written.
     payloads: VecDeque<Bytes>,
     payload_bytes: u64,
-    segments: BTreeMap<u32, Arc<File>>,
+    segments: BTreeMap<u32, Arc<SegmentFile>>,
     /// Where the next frame goes, unless it starts a segment.
     cursor: Position,
     /// Every frame that ends at or before this position is durable.
@@ -240,7 +241,7 @@ impl EntryTable {
         let row = self.get_row(index);
         let prefix_bytes = measure_frame(self.effects.get(&index).map_or(&[], |bytes| bytes), &[]);
         let start = row.frame_end.0 - self.count_payload_bytes(index..index + 1) - prefix_bytes;
-        let file = self.get_segment_file(row.frame_end.get_segment());
+        let file = self.segments[&row.frame_end.get_segment()].file.clone();
         Source::Disk { file, frame: Position(start)..row.frame_end }
     }
 
@@ -255,7 +256,7 @@ impl EntryTable {
     }
 
     /// Returns the file of a retained entry that is not in memory.
-    pub(super) fn get_segment_file(&self, segment: u32) -> Arc<File> {
+    pub(super) fn get_segment_file(&self, segment: u32) -> Arc<SegmentFile> {
         self.segments[&segment].clone()
     }
 
@@ -306,8 +307,8 @@ impl EntryTable {
         self.rows.push_back(Row { term: frame.term, end_lsn, frame_end: self.cursor });
     }
 
-    pub(super) fn add_segment(&mut self, segment: u32, file: Arc<File>) {
-        self.segments.insert(segment, file);
+    pub(super) fn add_segment(&mut self, segment: u32, file: SegmentFile) {
+        self.segments.insert(segment, Arc::new(file));
     }
 
     /// Records that the frames before `position` are durable. Returns the payloads that no longer
@@ -472,7 +473,7 @@ mod tests {
     /// The horizon follows the log's end up to `pinned_lsn`.
     fn measure_checkpoint(epoch_count: u64, gap: Option<LogGap>, pinned_lsn: u64) -> usize {
         let mut table = EntryTable::new(LogCheckpoint::default(), Position::first_in(1));
-        table.add_segment(1, Arc::new(tempfile::tempfile().unwrap()));
+        table.add_segment(1, SegmentFile::new(Arc::new(tempfile::tempfile().unwrap())));
         for epoch in 1..=epoch_count {
             let (previous_end_lsn, gap) = (table.get_end_lsn(epoch - 1), gap.clone());
             let (mut data, horizon) = (Vec::new(), Lsn(previous_end_lsn.min(pinned_lsn)));

@@ -15,6 +15,7 @@ use prost::Message;
 use super::directory::describe_io;
 use super::frame::{SEGMENT_FORMAT, parse_frame};
 use super::manifest::{is_manifest_copied, read_manifest};
+use super::read::SegmentFile;
 use super::synced_marker::read_synced_marker;
 use super::{
     Directory, EntryTable, ManifestFile, Position, RestartRecord, Storage, list_files,
@@ -149,7 +150,7 @@ fn load_segments(
         if table.get_cursor() == previous_cursor && start != previous_cursor {
             return Ok(unreadable_segment);
         }
-        table.add_segment(start.get_segment(), Arc::new(file));
+        table.add_segment(start.get_segment(), SegmentFile::new(Arc::new(file)));
         start = Position::first_in(start.get_segment() + 1);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use porthold_core::{Error, LogBatch, Lsn, Result};
-use porthold_server::read_cached;
+use porthold_server::CacheProbe;
 use raft::eraftpb::Entry;
 
 use super::entry_table::Source;
@@ -25,6 +25,27 @@ pub(crate) const MIN_SHARED_BYTES: u64 = 8 << 20;
 /// The large buffers that are in use, with their files and ranges. It is locked during their reads.
 static SHARED_BUFFERS: Mutex<Vec<BufferEntry>> = Mutex::new(Vec::new());
 type BufferEntry = (Weak<File>, Range<Position>, Weak<Bytes>);
+
+/// The default `segment_bytes`. Only a single large entry extends past it, and that part counts as uncached.
+const PROBED_BYTES: u64 = 64 << 20;
+
+/// An open segment.
+pub(super) struct SegmentFile {
+    pub file: Arc<File>,
+    probe: CacheProbe,
+}
+
+impl SegmentFile {
+    pub fn new(file: Arc<File>) -> Self {
+        Self { probe: CacheProbe::new(&file, PROBED_BYTES), file }
+    }
+
+    /// Returns `length` bytes at `offset` if they are in the page cache. It starts no disk read.
+    fn read_cached(&self, offset: u64, length: usize) -> Option<Bytes> {
+        let mut buffer = vec![0; length];
+        self.probe.read_cached(&self.file, offset, &mut buffer).then(|| buffer.into())
+    }
+}
 
 struct SharedBuffer(Arc<Bytes>);
 
@@ -214,21 +235,41 @@ impl Storage {
             let offset = payload.len() - (table.get_frame_end(index).0 - start.0) as usize;
             return Ok(payload.slice(offset..offset + length));
         }
-        let file = table.get_segment_file(start.get_segment());
+        let segment = table.get_segment_file(start.get_segment());
         drop(table);
         if may_block {
-            return read_range(&file, start..Position(start.0 + length as u64));
+            return read_range(&segment.file, start..Position(start.0 + length as u64));
         }
-        let mut buffer = vec![0; length];
-        read_cached(&file, start.get_offset(), &mut buffer)
-            .then(|| buffer.into())
+        segment
+            .read_cached(start.get_offset(), length)
             .ok_or_else(|| Error::Unavailable(format!("lsn={lsn} is not in memory")))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use rustix::fs::{Advice, fadvise};
+
     use super::*;
+
+    #[test]
+    fn a_probe_of_an_uncached_segment_starts_no_read() {
+        // A tmpfs cannot evict a file, so it is beside the test program.
+        let program = std::env::current_exe().unwrap();
+        let file = Arc::new(tempfile::tempfile_in(program.parent().unwrap()).unwrap());
+        let segment = SegmentFile::new(file.clone());
+        file.write_all_at(&[7; 1 << 16], 0).unwrap();
+        assert_eq!(segment.read_cached(5000, 100).unwrap(), [7; 100][..]);
+        file.sync_all().unwrap();
+        fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+
+        for _ in 0..20 {
+            assert_eq!(segment.read_cached(5000, 100), None);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
 
     #[test]
     fn readers_of_one_large_range_share_a_buffer() {

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::directory::describe_io;
 use super::frame::{Frame, SEGMENT_FORMAT};
+use super::read::SegmentFile;
 use super::synced_marker::SyncedMarker;
 use super::{PinnedSnapshot, Position, Storage};
 use crate::shared::Shared;
@@ -189,7 +190,8 @@ impl<'a> SegmentOutput<'a> {
         };
         let file = Arc::new(retry_open(open_file).map_err(describe_io("create", &path))?);
         directory.sync()?;
-        self.storage.table.write().add_segment(position.get_segment(), file.clone());
+        let segment = SegmentFile::new(file.clone());
+        self.storage.table.write().add_segment(position.get_segment(), segment);
         self.buffer.extend_from_slice(&SEGMENT_FORMAT.encode_header(directory.database));
         (self.file, self.end) = (Some(file), position);
         Ok(())

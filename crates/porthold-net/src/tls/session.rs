@@ -22,6 +22,11 @@ const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
 const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 2048;
 /// One write encrypts at most this many records, which bounds the memory of a blocked connection.
 const MAX_WRITE_RECORDS: usize = 4;
+/// rustls copies a record's plaintext behind its 5-byte header. Above this length glibc copies with
+/// `rep movsb`, which at that offset is 25 times slower on AMD Zen. See `journal/design/tls-in-place.md`.
+const MAX_COPY_BYTES: usize = 2048;
+/// One write takes at most this many parts of that length or less.
+const MAX_WRITE_CHUNKS: usize = 96;
 /// rustls's limit on a handshake message.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
 /// The most records in a row that may have no data, as in rustls. A key update is 27 bytes, and costs a
@@ -321,7 +326,9 @@ impl TlsSession {
         if self.has_sent_close {
             return Err(ErrorKind::BrokenPipe.into());
         }
-        let mut rest = OutboundChunks::new(slices);
+        let chunks = slices.iter().flat_map(|slice| slice.chunks(MAX_COPY_BYTES));
+        let chunks = Vec::from_iter(chunks.take(MAX_WRITE_CHUNKS));
+        let mut rest = OutboundChunks::new(&chunks);
         let length = rest.len().min(MAX_WRITE_RECORDS * MAX_PLAINTEXT_BYTES);
         for _ in 0..length.div_ceil(MAX_PLAINTEXT_BYTES) {
             let (payload, tail) = rest.split_at(MAX_PLAINTEXT_BYTES);

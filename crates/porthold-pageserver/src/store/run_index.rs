@@ -1,4 +1,4 @@
-//! The index at the end of a run file, which stays in memory. `docs/page-service.md` has the layout.
+//! The index at the end of a run file, which stays in memory. `docs/internals/file-formats.md` has the layout.
 
 use std::ops::Range;
 

@@ -54,6 +54,7 @@ pub struct View {
     /// Whether the replica knows that it cannot reach the page service.
     pub is_cut_off: Mutex<bool>,
     pub is_backlogged: Mutex<bool>,
+    pub is_cold_start: Mutex<bool>,
 }
 
 impl PeerNetwork for View {
@@ -70,6 +71,10 @@ impl PeerNetwork for View {
 
     fn can_fetch_page(&self, _page: PageId) -> bool {
         !*self.is_cut_off.lock()
+    }
+
+    fn is_cold_start(&self) -> bool {
+        *self.is_cold_start.lock()
     }
 
     fn is_worker_backlogged(&self) -> bool {

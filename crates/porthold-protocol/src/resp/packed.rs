@@ -1,5 +1,5 @@
 //! The binary argument and reply of `PAGE.READ PACKED`, which save both ends the decimal numbers.
-//! Integers are little-endian. See `docs/protocol.md`.
+//! Integers are little-endian. See `docs/reference/protocol.md`.
 
 use porthold_core::{Error, Lsn, PageId, Result};
 

@@ -1,4 +1,4 @@
-//! Which replica caches which page, so that the replicas' memory is one cache. See `docs/fleet-cache.md`.
+//! Which replica caches which page, so that the replicas' memory is one cache. See `docs/guide/fleet-cache.md`.
 
 mod affinity;
 mod circuit_breaker;

@@ -3,7 +3,7 @@
 use porthold_core::PageId;
 use porthold_routing::ownership::{EXTENT_PAGE_COUNT, Ownership};
 
-const SPECIFICATION: &str = include_str!("../../../../docs/fleet-cache.md");
+const SPECIFICATION: &str = include_str!("../../../../docs/reference/owner-function.md");
 
 pub fn list_names(count: usize) -> Vec<String> {
     (0..count).map(|index| format!("replica-{index}")).collect()
@@ -16,7 +16,7 @@ pub fn get_first_page(extent: u64) -> PageId {
 /// `tests/clients/test_page_owner.py` checks the same table against `examples/page_owner.py`.
 #[test]
 fn ranks_match_the_published_test_vectors() {
-    let (_, section) = SPECIFICATION.split_once("### Test vectors").unwrap();
+    let (_, section) = SPECIFICATION.split_once("## Test vectors").unwrap();
     let rows = Vec::from_iter(section.lines().filter(|line| line.starts_with('|')).skip(2));
     assert_eq!(rows.len(), 9);
     for row in rows {

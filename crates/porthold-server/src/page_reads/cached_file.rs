@@ -49,7 +49,7 @@ impl CacheProbe {
 }
 
 /// Fills `buffer` from the page cache, or returns false. A blocking read then reports any error.
-pub fn read_cached(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
+fn read_cached(file: &File, offset: u64, buffer: &mut [u8]) -> bool {
     match preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
         Ok(length) => length == buffer.len(),
         // A file system that cannot tell, such as tmpfs, is assumed to be fast.

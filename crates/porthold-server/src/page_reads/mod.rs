@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use porthold_core::Result;
 use porthold_protocol::page_reads::{ReadReply, ReadRequest};
 
-pub use self::cached_file::{CacheProbe, read_cached};
+pub use self::cached_file::CacheProbe;
 pub use self::server::ReadServer;
 
 /// Answers requests whose `need_lsn` the node has applied.

@@ -1,5 +1,5 @@
 //! Faults that other storage systems shipped, each with its order of events forced.
-//! `docs/testing.md` lists them.
+//! See `docs/internals/simulation.md`.
 
 mod cache_independence;
 mod compute_fixture;

@@ -78,6 +78,9 @@ pub struct Arguments {
     /// Runs of each query, each with another parameter.
     #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
+    /// Separated by commas. The default is all of them.
+    #[arg(long, value_delimiter = ',', value_parser = QUERIES.map(|(name, ..)| name))]
+    queries: Vec<String>,
     /// Read a compute node's cache instead of an embedded compute's.
     #[arg(long)]
     node: bool,
@@ -120,6 +123,9 @@ pub fn run_cold_queries(arguments: &Arguments) -> Result<()> {
         "query           cold ms: median, max   {tier_name:>4} ms  local ms   fetches  needed  max ratio"
     );
     for (name, payments_per_value, sql) in QUERIES {
+        if !arguments.queries.is_empty() && !arguments.queries.iter().any(|query| query == name) {
+            continue;
+        }
         let mut measurements = Vec::new();
         for _ in 0..arguments.runs {
             let parameter = random.random_range(1..=arguments.payments / payments_per_value);

@@ -1,4 +1,4 @@
-//! SQL payments on a local cluster. `docs/sqlite.md` describes the workload and has the figures.
+//! SQL payments on a local cluster. `docs/performance.md` has the figures.
 //!
 //! ```text
 //! cargo build --release --workspace --bins --lib --examples

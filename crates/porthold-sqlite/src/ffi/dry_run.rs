@@ -1,7 +1,8 @@
 //! Loads the pages of a write before it takes the write lock, where each fetch would delay every writer.
 //!
 //! A connection that has recently fetched under the lock first runs its SQL on a private connection,
-//! with no lock, and rolls it back. That is only a hint: any failure is ignored.
+//! with no lock, and rolls it back. That is only a hint: any failure is ignored. SQLite writes each
+//! failure to the application's error log, so a run that is known to fail is skipped.
 //! See journal/design/sqlite-group-commit.md.
 
 use std::ffi::{CStr, CString, c_int, c_void};
@@ -14,25 +15,36 @@ use rusqlite::ffi::{
 };
 
 use super::api::{borrow_text, get_api, get_progress_setter};
+use super::callbacks::CallbackLayout;
 use super::connection::{OwnedConnection, RawConnection};
 use super::file::get_state_for_release;
-use super::keyword::is_data_statement;
+use super::keyword::{is_data_statement, list_called_names};
 use super::library::with_file;
 use super::private_state::TraceLayout;
 use super::script::Script;
 use crate::Database;
 
-/// A dry run stops after this long. It also bounds each wait for the cluster.
-const TIMEOUT: Duration = Duration::from_millis(200);
-/// It checks the time after this many of SQLite's instructions.
+/// A dry run stops after this long, or after its caller's `timeout_ms` if that is shorter. It also
+/// bounds each wait for the cluster.
+const MAX_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the work that the write itself repeats.
+const MAX_INSTRUCTION_COUNT: c_int = 1 << 20;
+/// A dry run checks its [`Limits`] after this many of SQLite's instructions.
 const INSTRUCTIONS_PER_CHECK: c_int = 64;
+
+struct Limits {
+    deadline: Instant,
+    remaining_instruction_count: c_int,
+    /// An interrupt of this connection stops the run too.
+    caller: RawConnection,
+}
 
 /// A connection that never commits, and calls no function of the application.
 pub(super) struct DryRunConnection(OwnedConnection);
 
 impl DryRunConnection {
-    fn open(database: &Database) -> Option<Self> {
-        let uri = format!("{}&timeout_ms={}", database.get_uri(), TIMEOUT.as_millis());
+    fn open(database: &Database, timeout: Duration) -> Option<Self> {
+        let uri = format!("{}&timeout_ms={}", database.get_uri(), timeout.as_millis());
         let flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_URI;
         let owner = OwnedConnection::open(&CString::new(uri).ok()?, flags).ok()?;
         let owner = owner.clear_host_state().ok()?;
@@ -41,28 +53,50 @@ impl DryRunConnection {
     }
 
     /// Runs the leading data statements of `sql`. Returns `None` if the connection is no longer usable.
-    fn run_statements(self, sql: &CStr, arguments: &[*mut sqlite3_value]) -> Option<Self> {
+    fn run_statements(
+        self,
+        sql: &CStr,
+        arguments: &[*mut sqlite3_value],
+        mut limits: Limits,
+    ) -> Option<Self> {
         let (connection, set_progress_handler) = (self.0.0, get_progress_setter()?);
-        let mut deadline = Instant::now() + TIMEOUT;
         let mut script = Script::new(connection, sql, arguments);
         connection.query_rows(c"BEGIN", |_| {}).ok()?;
         // SAFETY: the connection is open, and the handler is removed while its argument is alive.
         unsafe {
-            let (handle, argument) = (connection.as_ptr(), (&raw mut deadline).cast());
-            set_progress_handler(handle, INSTRUCTIONS_PER_CHECK, Some(is_expired), argument);
-            let _ = script.compile_ahead().and_then(|()| script.execute_compiled());
+            let (handle, argument) = (connection.as_ptr(), (&raw mut limits).cast());
+            set_progress_handler(handle, INSTRUCTIONS_PER_CHECK, Some(must_stop), argument);
+            // The read reloads a changed schema, without which a valid statement could fail to compile.
+            let _ = (connection.begin_read(c"main"))
+                .and_then(|()| script.compile_ahead())
+                .and_then(|()| script.execute_compiled());
             set_progress_handler(handle, 0, None, null_mut());
         }
         drop(script);
-        // The connection's state tells whether it took effect, and its result does not.
-        let _ = connection.query_rows(c"ROLLBACK", |_| {});
+        if !connection.is_autocommit() {
+            // The connection's state tells whether it took effect, and its result does not.
+            let _ = connection.query_rows(c"ROLLBACK", |_| {});
+        }
         connection.is_autocommit().then_some(self)
     }
 }
 
-unsafe extern "C" fn is_expired(deadline: *mut c_void) -> c_int {
+unsafe extern "C" fn must_stop(limits: *mut c_void) -> c_int {
     // SAFETY: the argument is that of `run_statements`.
-    (Instant::now() >= unsafe { *deadline.cast::<Instant>() }).into()
+    let limits = unsafe { &mut *limits.cast::<Limits>() };
+    limits.remaining_instruction_count -= INSTRUCTIONS_PER_CHECK;
+    let interrupt = TraceLayout::find().and_then(|layout| layout.interrupt);
+    let is_interrupted = interrupt.is_some_and(|flag| flag.is_set(limits.caller));
+    let is_expired = Instant::now() >= limits.deadline;
+    (limits.remaining_instruction_count < 0 || is_interrupted || is_expired).into()
+}
+
+/// Returns whether `sql` names a function that a private connection lacks or has disabled.
+fn calls_added_function(caller: RawConnection, sql: &CStr) -> bool {
+    CallbackLayout::get().is_ok_and(|layout| {
+        list_called_names(sql.to_bytes())
+            .any(|name| layout.has_added_function(caller, name.as_bytes()))
+    })
 }
 
 /// Makes each function fail that is not SQLite's own, such as `porthold_export` or one of an automatic
@@ -124,14 +158,21 @@ pub(super) unsafe fn prefetch_script(
     if state.session.dry_run_count == 0 || !is_data_statement(sql.to_bytes()) {
         return;
     }
+    let caller = state.get_connection();
+    if calls_added_function(caller, sql) {
+        return;
+    }
+    let timeout = state.session.options.timeout.min(MAX_TIMEOUT);
     let private = state.dry_run_connection.take();
-    let Some(private) = private.or_else(|| DryRunConnection::open(&state.database)) else {
+    let Some(private) = private.or_else(|| DryRunConnection::open(&state.database, timeout)) else {
         state.session.dry_run_count = 0;
         return;
     };
     let connection = private.0.0;
-    connection.configure_foreign_keys(Some(state.get_connection().configure_foreign_keys(None)));
-    state.dry_run_connection = private.run_statements(sql, arguments);
+    connection.configure_foreign_keys(Some(caller.configure_foreign_keys(None)));
+    let deadline = Instant::now() + timeout;
+    let limits = Limits { deadline, remaining_instruction_count: MAX_INSTRUCTION_COUNT, caller };
+    state.dry_run_connection = private.run_statements(sql, arguments, limits);
     state.session.dry_run_count -= 1;
     if state.dry_run_connection.is_some()
         && let Ok(count) =

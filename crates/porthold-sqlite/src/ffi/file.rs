@@ -234,8 +234,8 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     let get_code = |error: &VfsError| match error {
-        VfsError::Refused(_) => SQLITE_PERM,
-        VfsError::Cluster(Error::ReadOnly { .. } | Error::Unauthorized(_)) => SQLITE_READONLY,
+        VfsError::Refused(_) | VfsError::Cluster(Error::Unauthorized(_)) => SQLITE_PERM,
+        VfsError::Cluster(Error::ReadOnly { .. }) => SQLITE_READONLY,
         _ => SQLITE_IOERR_LOCK,
     };
     let lock = |file: &mut OpenFile| match level {

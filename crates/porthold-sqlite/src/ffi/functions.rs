@@ -286,9 +286,8 @@ fn get_result_code(error: &Error) -> c_int {
             error.sqlite_error().map_or(SQLITE_ERROR, |error| error.extended_code.get())
         }
         Error::Cluster(porthold_core::Error::Unknown(_)) => SQLITE_IOERR_FSYNC,
-        Error::Cluster(
-            porthold_core::Error::ReadOnly { .. } | porthold_core::Error::Unauthorized(_),
-        ) => SQLITE_READONLY,
+        Error::Cluster(porthold_core::Error::ReadOnly { .. }) => SQLITE_READONLY,
+        Error::Cluster(porthold_core::Error::Unauthorized(_)) => SQLITE_PERM,
         Error::Cluster(_) => SQLITE_ERROR,
     }
 }

@@ -23,6 +23,16 @@ pub(super) fn is_data_statement(sql: &[u8]) -> bool {
     KEYWORDS.contains(&split_keyword(sql).0.as_str())
 }
 
+/// Returns each word of `sql` that precedes a parenthesis, as the name of a function does.
+pub(super) fn list_called_names(mut sql: &[u8]) -> impl Iterator<Item = String> {
+    let words = std::iter::from_fn(move || {
+        let (word, rest) = split_keyword(sql);
+        sql = rest;
+        (!word.is_empty()).then_some((word, rest))
+    });
+    words.filter(|(_, rest)| rest.trim_ascii_start().starts_with(b"(")).map(|(word, _)| word)
+}
+
 fn skip_past<'a>(text: &'a [u8], terminator: &[u8]) -> &'a [u8] {
     let index = text.windows(terminator.len()).position(|window| window == terminator);
     index.map_or(&[], |index| &text[index + terminator.len()..])

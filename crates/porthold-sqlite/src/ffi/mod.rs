@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 mod api;
+mod callbacks;
 mod connection;
 mod dry_run;
 mod extension;

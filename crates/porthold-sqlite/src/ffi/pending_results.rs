@@ -1,8 +1,9 @@
 //! Keeps changes that are not durable out of a write transaction's results (invariant 7).
 //!
 //! A write that returns no rows may read such changes. Whatever could show them first waits until they
-//! are durable, and fails if they are lost: a read under a statement with rows, the start of such a
-//! statement or of `ROLLBACK`, an error, an SQL function of this library, and the commit.
+//! are durable, and fails if they are lost: a read under a statement with rows or under an update hook,
+//! the start of such a statement or of `ROLLBACK`, an error, a write that has changed no row, an SQL
+//! function of this library, and the commit. See journal/design/sqlite-group-commit.md.
 
 use rusqlite::ffi::{
     SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_WRITE, SQLITE_NOMEM, SQLITE_OK, sqlite3_file,
@@ -10,6 +11,7 @@ use rusqlite::ffi::{
 };
 
 use super::api::{borrow_text, get_api};
+use super::callbacks::CallbackLayout;
 use super::connection::RawConnection;
 use super::keyword::split_keyword;
 use super::open_file::OpenFile;
@@ -35,15 +37,22 @@ impl OpenFile {
         Ok(())
     }
 
+    fn has_read_pending_changes(&self) -> bool {
+        self.session.get_dependency() > Some(Dependency::Counters)
+    }
+
     fn has_visible_results(&self) -> bool {
         let connection = self.get_connection();
         let has_running_query = || {
             !self.get_tracer().is_some_and(|tracer| tracer.is_running_without_rows())
                 && connection.has_running_query()
         };
+        // A script returns no rows. A queued transaction must have no effect outside the database.
+        if self.session.is_lock_reserved {
+            return self.session.pipeline.is_none() && connection.may_have_row_hooks();
+        }
         // An attached file can commit without this one.
-        !self.session.is_lock_reserved
-            && (has_running_query() || connection.has_attached_database())
+        has_running_query() || connection.has_attached_database() || connection.may_have_row_hooks()
     }
 
     /// Waits if `statement` could show what the transaction has read. SQLite has cached those pages,
@@ -58,10 +67,12 @@ impl OpenFile {
         }
         // SAFETY: guaranteed by the caller.
         let sql = unsafe { borrow_text((get_api().sql)(statement)) }.unwrap_or_default().to_bytes();
-        let has_read_changes = self.session.get_dependency() > Some(Dependency::Counters);
+        let has_read_changes = self.has_read_pending_changes();
         let (keyword, rest) = split_keyword(sql);
         let must_wait = match keyword.as_str() {
-            "PRAGMA" => true,
+            // FTS5 runs it in `xBegin`, where SQLite does not survive a rollback. Its result is a
+            // counter of the connection, and no part of the file.
+            "PRAGMA" => !is_data_version_pragma(rest),
             "ROLLBACK" => {
                 // The next writer need not wait too.
                 if !has_savepoint_name(rest) && !self.get_connection().is_autocommit() {
@@ -86,6 +97,15 @@ impl OpenFile {
     }
 }
 
+/// Returns whether `clauses`, which follow the keyword `PRAGMA`, are `'SCHEMA'.data_version`.
+fn is_data_version_pragma(clauses: &[u8]) -> bool {
+    let schema = clauses.strip_prefix(b" '").and_then(|rest| rest.strip_suffix(b"'.data_version"));
+    // A quote in the name is doubled.
+    schema.is_some_and(|name| {
+        String::from_utf8_lossy(name).split("''").all(|part| !part.contains('\''))
+    })
+}
+
 /// Returns whether `clauses`, which follow the keyword `ROLLBACK`, may name a savepoint.
 fn has_savepoint_name(clauses: &[u8]) -> bool {
     let (mut keyword, rest) = split_keyword(clauses);
@@ -96,6 +116,10 @@ fn has_savepoint_name(clauses: &[u8]) -> bool {
 }
 
 impl RawConnection {
+    fn may_have_row_hooks(self) -> bool {
+        CallbackLayout::get().map_or(true, |layout| layout.may_have_row_hooks(self))
+    }
+
     /// Returns whether a statement that returns rows is running, or a blob is open.
     fn has_running_query(self) -> bool {
         let api = get_api();
@@ -108,14 +132,14 @@ impl RawConnection {
 }
 
 impl StatementEnd {
-    /// Delays an error until the changes that may have caused it are durable, and replaces it if they
-    /// are lost.
+    /// Delays an error, or the result of a write that has changed no row, until the changes that may
+    /// have caused it are durable. Replaces it if they are lost.
     ///
     /// # Safety
     ///
     /// The statement is that of an end event, and `file` is an open Porthold file whose state is not borrowed.
     #[inline]
-    pub unsafe fn check_pending_error(&self, file: *mut sqlite3_file) {
+    pub unsafe fn check_pending_result(&self, file: *mut sqlite3_file) {
         // SAFETY: guaranteed by the caller. The state is not used after the reset.
         unsafe {
             let Some(state) = get_checked_state(file) else { return };
@@ -123,18 +147,44 @@ impl StatementEnd {
                 return;
             }
             let code = self.layout.get_result_code(self.statement) & 0xff;
-            let is_independent =
-                [SQLITE_OK, SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_NOMEM].contains(&code);
-            let result = if is_independent { Ok(()) } else { state.wait_before_result() };
+            let must_wait = match code {
+                SQLITE_OK => state.has_read_pending_changes() && self.is_unmatched_write(),
+                SQLITE_BUSY | SQLITE_INTERRUPT | SQLITE_NOMEM => false,
+                _ => true,
+            };
+            let result = if must_wait { state.wait_before_result() } else { Ok(()) };
             if self.layout.count_running_statements(self.connection) == 0 {
                 state.session.forget_base();
             }
-            if let Err(error) = result {
+            let Err(error) = result else { return };
+            let new_code = if code == SQLITE_OK {
+                // SQLite lets only this code replace `SQLITE_DONE`.
+                report_error(&VfsError::Refused(error.to_string()), SQLITE_NOMEM)
+            } else {
                 // This frees the message, which can name a constraint.
                 (get_api().reset)(self.statement);
-                let code = report_error(&error, SQLITE_IOERR_WRITE);
-                self.layout.replace_result_code(self.statement, SQLITE_OK, code);
-            }
+                report_error(&error, SQLITE_IOERR_WRITE)
+            };
+            self.layout.replace_result_code(self.statement, SQLITE_OK, new_code);
+        }
+    }
+
+    /// Returns whether the statement is a write of the application that has changed no row.
+    ///
+    /// An application takes that for a fact, such as "already paid", and acts on it with no commit.
+    /// Most drivers then ignore the error of the rollback.
+    ///
+    /// # Safety
+    ///
+    /// The statement is that of an end event.
+    unsafe fn is_unmatched_write(&self) -> bool {
+        let api = get_api();
+        // SAFETY: guaranteed by the caller.
+        unsafe {
+            (api.changes)(self.connection.as_ptr()) == 0
+                && (api.stmt_readonly)(self.statement) == 0
+                && !self.connection.is_autocommit()
+                && self.layout.count_running_statements(self.connection) == 0
         }
     }
 }

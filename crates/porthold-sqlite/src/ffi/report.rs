@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use porthold_core::Error;
 use rusqlite::ffi::{
     ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL, SQLITE_IOERR_READ,
-    SQLITE_IOERR_WRITE,
+    SQLITE_IOERR_WRITE, SQLITE_READONLY,
 };
 
 use super::api::get_api;
@@ -69,6 +69,7 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::StaleSnapshot => return SQLITE_BUSY_SNAPSHOT,
         VfsError::Miss(_) => return code,
         VfsError::TooLarge(_) => SQLITE_FULL,
+        VfsError::ReadOnlyToken(_) => SQLITE_READONLY,
         VfsError::EarlierCommit { code, .. } => *code,
         VfsError::IncompleteImage(_) | VfsError::UncommittedPages => SQLITE_IOERR_READ,
         VfsError::PendingRollback | VfsError::UnreportedRollback(_) | VfsError::LostBase(_) => {

@@ -348,7 +348,7 @@ impl Tracer {
             }
             let end = StatementEnd { connection, layout, statement };
             self.list_files().for_each(|file| cancel_lock_wait(file));
-            self.list_files().for_each(|file| end.check_pending_error(file));
+            self.list_files().for_each(|file| end.check_pending_result(file));
             self.list_files().for_each(|file| end.reset_busy_write(file));
             self.list_files().for_each(|file| end.end_uncommitted_write(file));
             end.end_failed_release();

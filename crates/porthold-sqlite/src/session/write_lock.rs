@@ -76,6 +76,11 @@ impl Session<'_> {
                 {
                     std::thread::sleep(RETRY_DELAY);
                 }
+                Err(error @ Error::Unauthorized(_)) => {
+                    // This fails if the token is refused for reads too.
+                    self.reader.get_mut().take_snapshot(Position::Latest, self.options.timeout)?;
+                    return Err(VfsError::ReadOnlyToken(error.to_string()));
+                }
                 result => return Ok(result?),
             }
         }

@@ -225,3 +225,26 @@ class TokenTest(unittest.TestCase):
                 reader.execute(sql)
             self.assertEqual(context.exception.sqlite_errorname, "SQLITE_READONLY")
         self.assertEqual(query_value(reader, "SELECT count(*) FROM accounts"), ACCOUNT_COUNT)
+
+    def test_revoked_token_is_not_reported_as_a_read_only_database(self):
+        cluster = self.enterContext(fixture.SecureCluster(has_primary=True))
+        client_directory = cluster.directory / "client"
+        client_directory.mkdir()
+        shutil.copy(cluster.directory / "cluster.toml", client_directory)
+        cluster.copy_credentials("ca.crt", "read-write.token").rename(client_directory / "credentials")
+        uri = f"file:bank?vfs=porthold&cluster={client_directory}/cluster.toml&node=primary&role=primary"
+        connection = self.enterContext(contextlib.closing(connect_database(f"{uri}&timeout_ms=120000")))
+        connection.executescript(SCHEMA)
+
+        cluster.stop_nodes()
+        (cluster.directory / "credentials/read-write.token").write_text("0123456789abcdef" * 4)
+        cluster.start_nodes()
+        for sql in [
+            "DELETE FROM accounts",
+            "SELECT count(*) FROM accounts",
+            "SELECT porthold_execute('DELETE FROM accounts')",
+        ]:
+            with self.assertRaises(sqlite3.DatabaseError) as context:
+                connection.execute(sql)
+            self.assertEqual(context.exception.sqlite_errorname, "SQLITE_PERM", sql)
+            self.assertIn("token is wrong", query_value(connection, "SELECT porthold_last_error()"))

@@ -102,6 +102,10 @@ fn run_transaction(connection: &Connection, random: &mut StdRng) -> Transaction 
         Err(error) if error.sqlite_extended_error_code() == Some(SQLITE_IOERR_FSYNC) => {
             transaction.outcome = Outcome::Unknown;
         }
+        // The code of a write that has changed no row, and has read a lost commit.
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::OutOfMemory) => {
+            assert_last_error("did not become durable");
+        }
         Err(error) => {
             let expected_codes = [ErrorCode::SystemIoFailure, ErrorCode::ReadOnly].map(Some);
             assert!(expected_codes.contains(&error.sqlite_error_code()), "{error}");

@@ -6,12 +6,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use rusqlite::ffi::*;
+use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::{Connection, ErrorCode, MAIN_DB};
 
 use crate::fixture::*;
 
 const INSERT: &str = "INSERT INTO accounts (id, balance) VALUES (5000, 0)";
+const UPDATE_INSERTED: &str = "UPDATE accounts SET balance = 1 WHERE id = 5000";
 const SELECT_BALANCE: &str = "SELECT balance FROM accounts WHERE id = 1";
 
 /// A primary whose log holds back one commit, and a connection that was opened before it.
@@ -137,6 +139,149 @@ fn results_include_a_commit_once_it_is_durable() {
     assert_eq!(query_value::<i64>(&pinned, SELECT_BALANCE), 101);
     connection.execute_batch("COMMIT").unwrap();
     assert_eq!(query_value::<i64>(&reader, SELECT_BALANCE), 102);
+}
+
+#[test]
+fn write_that_changes_no_row_does_not_depend_on_a_lost_commit() {
+    for sql in [
+        "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance = 100",
+        "DELETE FROM accounts WHERE id = 1 AND balance = 100",
+        "INSERT OR IGNORE INTO accounts (id) VALUES (5000)",
+        "INSERT INTO accounts (id) VALUES (5000) ON CONFLICT DO NOTHING",
+    ] {
+        for next_sql in ["ROLLBACK", "COMMIT", DEPOSIT] {
+            let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
+            scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+            let _successor = scenario.lose_commit();
+            let connection = &scenario.connection;
+            assert_fails(connection, sql, SQLITE_NOMEM);
+            assert_last_error("did not become durable");
+            let result = connection.execute_batch(next_sql);
+            assert_eq!(result.is_ok(), next_sql == "ROLLBACK", "{sql}; {next_sql}");
+            assert!(connection.is_autocommit(), "{sql}; {next_sql}");
+            assert_eq!(get_total(connection), 10_000, "{sql}; {next_sql}");
+        }
+    }
+}
+
+#[test]
+fn write_that_changes_no_row_waits_only_for_a_page_that_is_not_durable() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    let sql = "DELETE FROM accounts WHERE id = ? AND balance = 0";
+    scenario.connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    assert_eq!(scenario.connection.execute(sql, [99]), Ok(0));
+    scenario.complete_commit();
+    assert_eq!(scenario.connection.execute(sql, [1]), Ok(0));
+    scenario.connection.execute_batch(&format!("{DEPOSIT}; COMMIT")).unwrap();
+    assert_eq!(get_total(&scenario.connection), 10_002);
+}
+
+/// Returns the row ids that the update hook of `connection` is called with.
+fn record_changed_rows(connection: &mut Connection) -> mpsc::Receiver<i64> {
+    let (sender, row_ids) = mpsc::channel();
+    let hook = move |_, _: &str, _: &str, row_id| sender.send(row_id).unwrap();
+    connection.update_hook(Some(hook)).unwrap();
+    row_ids
+}
+
+#[test]
+fn update_hook_sees_no_lost_commit() {
+    for prefix in ["", UPDATE_INSERTED] {
+        let mut scenario = Scenario::hold_commit(INSERT);
+        scenario.connection.execute_batch(&format!("BEGIN IMMEDIATE; {prefix}")).unwrap();
+        let row_ids = record_changed_rows(&mut scenario.connection);
+        let _successor = scenario.lose_commit();
+        assert_io_error(&scenario.connection.execute_batch(UPDATE_INSERTED).unwrap_err(), prefix);
+        assert_eq!(row_ids.try_recv().ok(), None, "{prefix}");
+    }
+}
+
+#[test]
+fn update_hook_of_a_script_sees_no_lost_commit() {
+    let mut scenario = Scenario::hold_commit(INSERT);
+    let mut connection = scenario.primary.connect();
+    let row_ids = record_changed_rows(&mut connection);
+    let grant_count = count_lock_grants(&scenario.primary);
+    let sql = format!("SELECT porthold_execute('{UPDATE_INSERTED}')");
+    let call = thread::spawn(move || connection.execute_batch(&sql));
+    wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
+    let _successor = scenario.lose_commit();
+    call.join().unwrap().unwrap_err();
+    assert_eq!(row_ids.try_recv().ok(), None);
+}
+
+#[test]
+fn transaction_that_has_counted_a_lost_row_cannot_end_without_an_error() {
+    for sql in ["COMMIT", "ROLLBACK", "RELEASE first", "ROLLBACK TO first"] {
+        let mut scenario = Scenario::hold_commit(INSERT);
+        scenario.connection.execute_batch("SAVEPOINT first").unwrap();
+        assert_eq!(scenario.connection.execute(UPDATE_INSERTED, []), Ok(1));
+        let _successor = scenario.lose_commit();
+        assert_io_error(&scenario.connection.execute_batch(sql).unwrap_err(), sql);
+    }
+}
+
+/// Returns a scenario whose connection has the write lock, and builds on a lost [`INSERT`].
+fn begin_on_lost_insert() -> (Scenario, Node) {
+    let mut scenario = Scenario::hold_commit(INSERT);
+    scenario.connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let successor = scenario.lose_commit();
+    (scenario, successor)
+}
+
+#[test]
+#[should_panic(expected = "the results come from a lost commit")]
+fn changes_and_last_insert_rowid_show_no_lost_commit() {
+    let (Scenario { connection, .. }, _successor) = &begin_on_lost_insert();
+    let sql = "INSERT INTO accounts (balance) SELECT 0 FROM accounts WHERE id >= 99";
+    if let Ok(change_count) = connection.execute(sql, []) {
+        let results = (change_count, connection.last_insert_rowid());
+        assert_eq!(results, (1, 100), "the results come from a lost commit");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the argument comes from a lost commit")]
+fn function_of_the_application_sees_no_lost_commit() {
+    let (Scenario { connection, .. }, _successor) = &begin_on_lost_insert();
+    let (sender, arguments) = mpsc::channel();
+    let record_argument =
+        move |context: &mut Context<'_>| Ok(sender.send(context.get::<i64>(0)?).is_ok());
+    connection
+        .create_scalar_function("record", 1, FunctionFlags::empty(), record_argument)
+        .unwrap();
+    let _ = connection.execute_batch("UPDATE accounts SET balance = record(id) WHERE id = 5000");
+    assert_eq!(arguments.try_recv().ok(), None, "the argument comes from a lost commit");
+}
+
+#[test]
+#[should_panic(expected = "the blob comes from a lost commit")]
+fn writable_blob_in_a_changed_row_shows_no_lost_commit() {
+    let mut scenario = Scenario::hold_commit("UPDATE accounts SET padding = x'00' WHERE id = 1");
+    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    let _successor = scenario.lose_commit();
+    if let Ok(blob) = scenario.connection.blob_open(MAIN_DB, "accounts", "padding", 1, false) {
+        assert_eq!(blob.len(), 400, "the blob comes from a lost commit");
+    }
+}
+
+#[test]
+fn first_write_to_an_fts5_table_fails_after_a_lost_commit() {
+    let table_sql = "CREATE VIRTUAL TABLE temp.notes USING fts5 (body)";
+    for prefix in ["", DEPOSIT] {
+        let mut scenario = Scenario::hold_commit(DEPOSIT);
+        scenario
+            .connection
+            .execute_batch(&format!("{table_sql}; BEGIN IMMEDIATE; {prefix}"))
+            .unwrap();
+        let _successor = scenario.lose_commit();
+        let connection = &scenario.connection;
+        // This is the statement of FTS5's `xBegin`.
+        query_value::<i64>(connection, "PRAGMA 'temp'.data_version");
+        let sql = "INSERT INTO notes VALUES ('paid'); COMMIT";
+        assert_io_error(&connection.execute_batch(sql).unwrap_err(), prefix);
+        assert_eq!(query_value::<i64>(connection, "SELECT count(*) FROM notes"), 0);
+    }
 }
 
 #[test]
@@ -343,13 +488,11 @@ fn calls_the_busy_handler_of_the_application() {
 #[test]
 fn script_holds_no_lock_while_it_waits_for_the_log() {
     let mut scenario = Scenario::hold_commit(DEPOSIT);
-    let mut connection = scenario.primary.connect();
-    let (sender, row_ids) = mpsc::channel();
-    let hook = move |_, _: &str, _: &str, row_id| sender.send(row_id).unwrap();
-    connection.update_hook(Some(hook)).unwrap();
+    let connection = scenario.primary.connect();
+    let grant_count = count_lock_grants(&scenario.primary);
     let sql = format!("SELECT porthold_execute('{SELECT_BALANCE}; SAVEPOINT first; {DEPOSIT}')");
     let call = thread::spawn(move || connection.execute_batch(&sql));
-    assert_eq!(row_ids.recv(), Ok(1));
+    wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
     scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
     assert!(!call.is_finished());
     scenario.complete_commit();
@@ -365,9 +508,7 @@ fn write_that_has_missed_before_fetches_without_the_lock() {
         cluster.start_primary().create_accounts(1_000);
         let primary = cluster.start_primary();
         let (mut connection, other) = (primary.connect(), primary.connect());
-        let (sender, row_ids) = mpsc::channel();
-        let hook = move |_, _: &str, _: &str, row_id| sender.send(row_id).unwrap();
-        connection.update_hook(Some(hook)).unwrap();
+        let row_ids = record_changed_rows(&mut connection);
         let deposit = |connection: &Connection, id: i64| {
             connection.prepare(sql).unwrap().query([id]).unwrap().next().unwrap();
         };
@@ -398,7 +539,8 @@ fn dry_run_writes_no_file() {
     };
     connection.authorizer(Some(authorize)).unwrap();
     let path = directory.path().join("export.db");
-    let sql = "SELECT porthold_execute('SELECT porthold_export(?)', ?)";
+    // The quotes hide the call from the check that skips a dry run.
+    let sql = r#"SELECT porthold_execute('SELECT "porthold_export"(?)', ?)"#;
     connection.query_row(sql, [path.to_str()], |_| Ok(())).unwrap_err();
     assert!(!path.exists());
 }

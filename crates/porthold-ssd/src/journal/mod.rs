@@ -13,5 +13,7 @@ mod writer;
 
 pub(crate) use block::{Block, BlockAddress, BlockStatus, parse_block};
 pub(crate) use entry::{Entry, SegmentIds, SlotTable};
-pub(crate) use superblock::{Superblock, decode_superblock, encode_superblock};
+pub(crate) use superblock::{
+    Superblock, decode_journal_start, decode_spent_bytes, encode_superblock,
+};
 pub(crate) use writer::{JournalWriter, SealedBlock};

@@ -9,10 +9,12 @@ use crate::layout::{BLOCK_BYTES, Layout};
 const FORMAT: FileFormat = FileFormat { magic: *b"PHSSDTIR", version: 1 };
 /// Keeps the journal's offsets far from overflow.
 const MAX_START_OFFSET: u64 = 1 << 62;
+/// After the five fields of the layout, and the two of the journal's start.
+const SPENT_BYTES_OFFSET: usize = 7 * size_of::<u64>();
 
 pub(crate) struct Superblock {
     pub journal_start: BlockAddress,
-    /// The journal's blocks have a later value, but there may be none.
+    /// The journal's blocks have a later value, but there may be none, or the layout may have changed.
     pub spent_bytes: u64,
 }
 
@@ -39,15 +41,22 @@ pub(crate) fn encode_superblock(
     FORMAT.encode_file(database, &body)
 }
 
-/// Fails if `block` is damaged, or of another database or layout.
-pub(crate) fn decode_superblock(
+/// Returns the spent write budget, unless `block` is damaged. It limits the wear of the drive, so it holds
+/// for any database and layout.
+pub(crate) fn decode_spent_bytes(block: &[u8]) -> Option<u64> {
+    let body = FORMAT.decode_file(block, FORMAT.decode_header(block).ok()?).ok()?;
+    body.get(SPENT_BYTES_OFFSET..)?.try_get_u64_le().ok()
+}
+
+/// Returns where the journal starts. Fails if `block` is damaged, or of another database or layout.
+pub(crate) fn decode_journal_start(
     block: &[u8],
     database: DatabaseId,
     layout: &Layout,
-) -> Result<Superblock> {
+) -> Result<BlockAddress> {
     let body = FORMAT.decode_file(block, database)?;
     let Some(mut fields) =
-        body.strip_prefix(&encode_layout(layout)[..]).and_then(|it| it.get(..24))
+        body.strip_prefix(&encode_layout(layout)[..]).and_then(|it| it.get(..16))
     else {
         return Err(Error::Invalid("the file was written with another ssd_cache_size".into()));
     };
@@ -55,6 +64,5 @@ pub(crate) fn decode_superblock(
     if offset > MAX_START_OFFSET || offset % BLOCK_BYTES as u64 != 0 {
         return Err(Error::Corrupt(format!("the journal cannot start at offset={offset}")));
     }
-    let journal_start = BlockAddress { offset, previous_id: fields.get_u64_le() };
-    Ok(Superblock { journal_start, spent_bytes: fields.get_u64_le() })
+    Ok(BlockAddress { offset, previous_id: fields.get_u64_le() })
 }

@@ -6,7 +6,9 @@ use porthold_core::{EpochId, Error, Result};
 use tokio::time::Instant;
 
 use super::Context;
-use crate::journal::{BlockAddress, BlockStatus, decode_superblock, parse_block};
+use crate::journal::{
+    BlockAddress, BlockStatus, decode_journal_start, decode_spent_bytes, parse_block,
+};
 use crate::layout::BLOCK_BYTES;
 use crate::metrics::Counter;
 
@@ -18,11 +20,11 @@ pub(super) async fn recover_store(context: &Context) {
     let shared = &*context.shared;
     // A new file is empty.
     let Ok(superblock) = context.disk.read_bytes(0, BLOCK_BYTES).await else { return };
-    let result = match decode_superblock(&superblock, shared.config.database, &shared.layout) {
-        Ok(superblock) => {
-            context.lock_store().budget.set_spent_bytes(superblock.spent_bytes);
-            replay_journal(context, superblock.journal_start).await
-        }
+    if let Some(spent_bytes) = decode_spent_bytes(&superblock) {
+        context.lock_store().budget.set_spent_bytes(spent_bytes);
+    }
+    let result = match decode_journal_start(&superblock, shared.config.database, &shared.layout) {
+        Ok(start) => replay_journal(context, start).await,
         Err(error) => Err(error),
     };
     let mut store = context.lock_store();

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::Context;
 use crate::budget::WritePurpose;
@@ -143,7 +144,7 @@ pub(super) async fn write_journal(
     let mut saved_start = None;
     let mut synced_at = Instant::now();
     loop {
-        let flush = match timeout(interval, flushes.recv()).await {
+        let flush = match wait_for_flush(&context, &mut flushes, interval).await {
             Ok(None) => return,
             Ok(flush) => flush,
             Err(_) => None,
@@ -162,8 +163,9 @@ pub(super) async fn write_journal(
             store.get_journal_start()
         };
         write_blocks(&context).await;
+        let is_budget_due = should_sync && context.lock_store().budget.is_save_due();
         if let Some(start) = start
-            && saved_start != Some(start)
+            && (saved_start != Some(start) || is_budget_due)
             && write_superblock(&context, start).await
         {
             saved_start = Some(start);
@@ -179,6 +181,23 @@ pub(super) async fn write_journal(
         }
         if let Some(flush) = flush {
             _ = flush.send(());
+        }
+    }
+}
+
+/// Waits up to `interval` for a request to flush. Meanwhile it writes each block that fills, because a
+/// catch-up fills the queue in a fraction of `interval`, and then waits for it.
+async fn wait_for_flush(
+    context: &Context,
+    flushes: &mut mpsc::Receiver<oneshot::Sender<()>>,
+    interval: Duration,
+) -> Result<Option<oneshot::Sender<()>>, Elapsed> {
+    let deadline = Instant::now() + interval;
+    loop {
+        tokio::select! {
+            biased;
+            result = timeout_at(deadline, flushes.recv()) => return result,
+            () = context.has_writes.notified() => write_blocks(context).await,
         }
     }
 }
@@ -224,6 +243,7 @@ async fn write_superblock(context: &Context, journal_start: BlockAddress) -> boo
             return false;
         }
         budget.charge_write(BLOCK_BYTES);
+        budget.mark_saved();
         budget.get_spent_bytes()
     };
     let superblock = encode_superblock(

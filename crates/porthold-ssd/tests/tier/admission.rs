@@ -76,6 +76,45 @@ async fn stays_within_its_daily_budget_across_restarts() {
     );
 }
 
+/// Restarts a tier 30 times, with `change_machine` before each, and checks the sum of its writes.
+async fn check_budget_across_changes(change_machine: impl Fn(&mut Machine)) {
+    const DAILY_BYTES: u64 = 16 << 20;
+    let mut machine = Machine::new(64 << 20);
+    machine.config.daily_write_bytes = DAILY_BYTES;
+    let mut written_bytes = 0;
+
+    for _ in 0..30 {
+        change_machine(&mut machine);
+        let process = machine.start_idle_process().await;
+        for start in [0, 10, 100] {
+            process.count_fetches(start..start * 9 + 10).await;
+            wait_until_idle().await;
+        }
+        written_bytes += process.get_metric("ssd_written_bytes_total");
+    }
+
+    // Only minutes have passed, so little more than the burst of an eighth was available.
+    assert!(written_bytes > 0);
+    assert!(written_bytes <= DAILY_BYTES / 7, "exceeded the budget: written_bytes={written_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_size_grants_no_new_budget() {
+    check_budget_across_changes(|machine| machine.config.size_bytes += 8 << 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_database_grants_no_new_budget() {
+    check_budget_across_changes(|machine| machine.config.database.0 += 1).await;
+}
+
+/// A known issue: see `journal/bugs/cache/ssd-write-budget-forgotten.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "exceeded the budget")]
+async fn lost_superblock_grants_no_new_budget() {
+    check_budget_across_changes(|machine| machine.disk.corrupt_blocks(1.0)).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn restart_with_an_empty_journal_grants_no_new_budget() {
     const DAILY_BYTES: u64 = 8 << 20;

@@ -131,3 +131,47 @@ async fn reads_are_exact_whatever_happens_to_the_disk_and_the_log() {
     println!("{totals:?}");
     assert!(totals.values().all(|&total| total > 0), "{totals:?}");
 }
+
+/// Stops several processes in a row during their catch-up, while full journal blocks are written.
+/// Returns the number of pages that the last process reads without the page service.
+async fn interrupt_catch_ups(seed: u64) -> u64 {
+    // Few records for each page, so that the tier drops no page for their size.
+    const PAGE_COUNT: u64 = 800;
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let mut machine = Machine::new(choose(random, &[16 << 20, 32 << 20, 64 << 20]));
+    machine.disk = MemoryDisk::new(seed);
+    machine.config.record_memory_bytes = choose(random, &[8000, 100_000, 8 << 20]);
+    machine.config.folds_patches = random.random();
+    drop(machine.start_warm_process(0..PAGE_COUNT).await);
+    for _ in 0..4 {
+        for _ in 0..choose(random, &[300, 1000]) {
+            let bytes = vec![random.random(); random.random_range(1..500)];
+            let (page, offset) = (random.random_range(0..PAGE_COUNT), random.random_range(0..6000));
+            machine.log.commit_writes(&[(page, offset, &bytes)]);
+        }
+        machine.disk.set_faults(DiskFaults {
+            max_jitter: Duration::from_millis(choose(random, &[1, 3, 10])),
+            write_error_rate: choose(random, &[0.0, 0.0, 0.05]),
+            ..DiskFaults::default()
+        });
+        let process = machine.start_process();
+        sleep(Duration::from_millis(random.random_range(0..120))).await;
+        process.count_fetches((0..choose(random, &[0, 0, 30])).map(|index| index * 5)).await;
+        drop(process);
+        sleep(Duration::from_millis(1)).await;
+        machine.disk.lose_power(choose(random, &[0.0, 0.02, 0.3, 1.0]));
+    }
+    machine.disk.set_faults(DiskFaults::default());
+    PAGE_COUNT - machine.start_idle_process().await.count_fetches(0..PAGE_COUNT).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_are_exact_after_power_losses_during_a_catch_up() {
+    let mut hit_count = 0;
+    for seed in 0..get_seed_count(10) {
+        println!("seed={seed}");
+        hit_count += interrupt_catch_ups(seed).await;
+    }
+    println!("hit_count={hit_count}");
+    assert!(hit_count > 0);
+}

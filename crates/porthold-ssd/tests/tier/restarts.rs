@@ -1,5 +1,7 @@
 //! What a new process keeps of the file (invariant 12).
 
+use std::time::Duration;
+
 use porthold_core::{DatabaseId, LogService, Lsn};
 use porthold_memory::{LogOptions, MemoryPages};
 use porthold_ssd::Disk;
@@ -31,6 +33,23 @@ async fn keeps_every_page_through_power_losses_and_missed_commits() {
         assert_eq!(process.count_fetches(0..500).await, 0);
         wait_until_idle().await;
     }
+}
+
+/// The clock is paused, so only waits for timers count. The records are twice the journal's queue.
+#[tokio::test(start_paused = true)]
+async fn catch_up_does_not_wait_for_the_journal_interval() {
+    const PAGE_COUNT: u64 = 16_000;
+    let machine = Machine::new(2 << 30);
+    drop(machine.start_warm_process(0..PAGE_COUNT).await);
+    for page in 0..PAGE_COUNT {
+        machine.log.commit_writes(&[(page, 0, &[7; 1100])]);
+    }
+
+    let process = machine.start_process();
+    tokio::time::sleep(machine.config.journal_interval - Duration::from_millis(1)).await;
+
+    assert_eq!(process.get_metric("ssd_serving"), 1);
+    assert_eq!(process.count_fetches((0..PAGE_COUNT).step_by(100)).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

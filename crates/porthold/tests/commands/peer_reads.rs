@@ -26,6 +26,7 @@ fn start_fleet() -> Workspace {
     let workspace = Workspace::start_cluster(CLUSTER);
     for name in REPLICAS {
         wait_until(|| get_metric(&workspace, name, "fleet_owners") == Some(3.0));
+        wait_until(|| get_metric(&workspace, name, "handover_is_warming") == Some(0.0));
     }
     workspace
 }

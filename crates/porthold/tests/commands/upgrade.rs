@@ -17,8 +17,8 @@ use crate::backup::{assert_error, create_future_uuid_v7, create_uuid_v7, settle_
 use crate::fixture::{SMALL_CACHE, Workspace, call, parse_slice, retry_until_ok};
 use crate::mark_restored::assert_too_old;
 
-const DIRECTORIES: [&str; 5] =
-    ["version-1", "version-1/dated-ids", "version-2", "version-3", "version-4"];
+const DIRECTORIES: [&str; 6] =
+    ["version-1", "version-1/dated-ids", "version-2", "version-3", "version-4", "version-5"];
 const PAGES_PER_READ: u64 = 128;
 
 /// Each changed page's LSN, and the offset and hexadecimal text of its nonzero part.
@@ -177,11 +177,13 @@ fn opens_a_database_whose_log_was_truncated() {
 #[test]
 fn opens_a_database_that_was_restored_from_old_disks() {
     assert_opens_database("version-4/restored.tar.xz");
+    assert_opens_database("version-5/restored.tar.xz");
 }
 
 #[test]
 fn opens_disks_that_were_marked_as_restored_and_not_started() {
     assert_opens_database("version-4/marked.tar.xz");
+    assert_opens_database("version-5/marked.tar.xz");
 }
 
 /// Resends each UUID of the fixture in both letter cases, to a primary that remembers
@@ -220,7 +222,9 @@ fn a_stored_uuid_is_recognized_in_either_letter_case() {
 
 #[test]
 fn restores_a_backup_with_its_ids() {
-    for archive in ["version-3/crashed", "version-4/crashed", "version-4/restored"] {
+    for archive in
+        ["version-3/crashed", "version-4/crashed", "version-4/restored", "version-5/restored"]
+    {
         assert_restores_backup_with_ids(&format!("{archive}.tar.xz"));
     }
 }
@@ -303,6 +307,8 @@ fn runs_the_cluster_files_that_init_wrote() {
         ("version-3/init-no-tls.toml", "", false),
         ("version-4/init-tls.toml", "", true),
         ("version-4/init-no-tls.toml", "", false),
+        ("version-5/init-tls.toml", "", true),
+        ("version-5/init-no-tls.toml", "", false),
     ] {
         let workspace = Workspace::new();
         let cluster_file = workspace.locate("cluster.toml");

@@ -3,11 +3,12 @@
 import sqlite3
 from collections.abc import Iterable
 from typing import Any
+from urllib.parse import parse_qs, urlsplit
 
 from django.core.exceptions import ImproperlyConfigured
 from django.db.backends.sqlite3 import base, client, creation
 
-from .._cluster_file import read_cluster_file
+from .._cluster_file import ClusterFile, read_cluster_file
 from .._connection import Connection, Cursor
 from .._extension import EXTENSION_PATH, load_extension
 from .._uri import DEFAULT_TIMEOUT, create_uri
@@ -79,13 +80,20 @@ class CursorWrapper(base.SQLiteCursorWrapper, Cursor):
             # Outside a transaction, the statements before a failed one have committed.
             self.database.record_commit()
 
+    def _wait_until_durable(self) -> None:
+        # Django converts the errors of a cursor's methods, and not those of its attributes.
+        with self.database.wrap_database_errors:
+            super()._wait_until_durable()
+
 
 class DatabaseWrapper(base.DatabaseWrapper):
     client_class = DatabaseClient
     creation_class = DatabaseCreation
 
     # The cluster of the open connection, or None for a test database.
-    _database_id: str | None = None
+    _cluster_file: ClusterFile | None = None
+    # The compute node of the open connection.
+    _node: str | None = None
     # The connection's `total_changes` at its last recorded commit.
     _change_count = 0
     # The last session that ran a statement on the connection.
@@ -111,10 +119,10 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def get_new_connection(self, conn_params: dict[str, Any]) -> Any:
         load_extension()
-        self._database_id = None
+        self._cluster_file = None
         if not self.is_in_memory_db():
-            cluster_file = read_cluster_file(self.settings_dict["OPTIONS"]["cluster"])
-            self._database_id = cluster_file.database_id
+            self._cluster_file = read_cluster_file(self.settings_dict["OPTIONS"]["cluster"])
+            (self._node,) = parse_qs(urlsplit(conn_params["database"]).query)["node"]
         self._session = None
         self._change_count = 0
         return super().get_new_connection(conn_params)
@@ -132,6 +140,29 @@ class DatabaseWrapper(base.DatabaseWrapper):
             return False
         return True
 
+    def close_if_health_check_failed(self) -> None:
+        """Runs before each statement. Django clears `health_check_done` between two requests."""
+        if self.connection is not None and not self.health_check_done and self._must_reconnect():
+            self.close()
+        super().close_if_health_check_failed()
+        self.health_check_done = True
+
+    def _must_reconnect(self) -> bool:
+        """Returns whether the cluster was restored, or another node can replace the connection's."""
+        if self._cluster_file is None or self.connection.in_transaction:
+            return False
+        try:
+            cluster_file = read_cluster_file(self._cluster_file.path)
+            if not cluster_file.has_same_identity(self._cluster_file):
+                return True
+            if self.settings_dict["OPTIONS"].get("node") is not None:
+                return False
+            running_nodes = cluster_file.list_running_nodes()
+        except sqlite3.OperationalError:
+            # A new connection would fail with this error, and the open one may still work.
+            return False
+        return bool(running_nodes) and self._node not in running_nodes
+
     def commit(self) -> None:
         super().commit()
         if self.connection is not None:
@@ -140,14 +171,14 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def join_session(self) -> None:
         """Before a transaction, waits for all that the session has read or written elsewhere."""
-        if self._database_id is None or self.connection.in_transaction:
+        if self._cluster_file is None or self.connection.in_transaction:
             return
         session = get_session()
         if session is not self._session:
             # A lower token needs a check too, since a restore may have lost it.
             self._session = session
             self._included_token = 0
-        token = session.get_token(self._database_id)
+        token = session.get_token(self._cluster_file.database_id)
         if token <= self._included_token:
             return
         try:
@@ -155,21 +186,21 @@ class DatabaseWrapper(base.DatabaseWrapper):
         except sqlite3.Error as error:
             # A restore has lost the session's commits. It gets this error once, and starts again.
             if "TOOOLD" in str(error):
-                session.remove_tokens(self._database_id)
+                session.remove_tokens(self._cluster_file.database_id)
             raise
         self._included_token = token
 
     def record_commit(self) -> None:
         """Raises the session's token, if a transaction that changed rows has just ended."""
-        if self._database_id is None or self.connection.in_transaction:
+        if self._cluster_file is None or self.connection.in_transaction:
             return
         if self.connection.total_changes != self._change_count:
             self._change_count = self.connection.total_changes
             self._included_token = self.connection.get_token()
-            get_session().record_write(self._database_id, self._included_token)
+            get_session().record_write(self._cluster_file.database_id, self._included_token)
 
     def record_reads(self, session: Session) -> None:
         """Raises the token of `session` to cover its reads on the open connection."""
-        if self._database_id is None or self.connection is None or self._session is not session:
+        if self._cluster_file is None or self.connection is None or self._session is not session:
             return
-        session.record_read(self._database_id, self.connection.get_token())
+        session.record_read(self._cluster_file.database_id, self.connection.get_token())

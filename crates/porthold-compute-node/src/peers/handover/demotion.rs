@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use porthold_net::run_blocking;
+use tokio::time::sleep;
 
-use super::Handover;
+use super::{Handover, compute_coalescing_delay};
 use crate::peers::membership::{Member, MemberState, View};
 
 /// Returns whether `member` is another replica that has finished loading its pages since `old_view`.
@@ -23,7 +24,11 @@ impl Handover {
         let mut changes = self.membership.subscribe();
         let mut old_view = Arc::clone(&self.membership.get_view());
         while changes.changed().await.is_ok() {
-            let view = Arc::clone(&self.membership.get_view());
+            let mut view = Arc::clone(&self.membership.get_view());
+            if view.list_members().iter().any(|it| has_become_ready(&old_view, it)) {
+                sleep(compute_coalescing_delay(&view)).await;
+                view = Arc::clone(&self.membership.get_view());
+            }
             let previous_view = std::mem::replace(&mut old_view, view.clone());
             // The primary hands nothing over and reads from no peer, so it needs its pages as before.
             if view.get_local_state() == MemberState::Absent {

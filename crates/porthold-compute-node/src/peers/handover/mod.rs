@@ -20,14 +20,23 @@ mod sender;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use porthold_cache::Cache;
 use porthold_config::ClusterConfig;
 use porthold_core::metrics::Registry;
 use tokio::sync::watch;
 
-use super::membership::{MemberState, Membership};
+use super::membership::{MemberState, Membership, View};
 use crate::prewarm::PacedLoader;
+
+/// Returns the time for which work that follows the end of a warming is delayed. Replicas that have started
+/// together then cost each other one scan of the frames, and not one for each of them.
+fn compute_coalescing_delay(view: &View) -> Duration {
+    const DELAY_PER_WARMING_MEMBER: Duration = Duration::from_millis(10);
+    let warming_members = view.list_members().iter().filter(|it| it.state == MemberState::Warming);
+    DELAY_PER_WARMING_MEMBER * warming_members.count() as u32
+}
 
 pub(crate) struct Handover {
     cache: Cache,

@@ -41,6 +41,9 @@ impl Handover {
         let mut schedule = Schedule::default();
         loop {
             self.update_list_limit();
+            if self.cache.get_status().is_restored {
+                self.membership.record_warm_cache();
+            }
             changes.mark_unchanged();
             let view = Arc::clone(&self.membership.get_view());
             schedule.set_view(view.clone(), Instant::now());
@@ -63,7 +66,7 @@ impl Handover {
             for index in schedule.take_expired_senders(Instant::now()) {
                 hot_lists.discard_received(index);
             }
-            if schedule.is_warming_complete(Instant::now()) {
+            if schedule.is_warming_complete(self.membership.is_cold_start(), Instant::now()) {
                 self.membership.finish_warming();
             }
             let is_warming = view.get_local_state() == MemberState::Warming;

@@ -10,6 +10,9 @@ use crate::peers::membership::{HotList, MemberState, View};
 
 /// The time in which a replica that has started hears from the others.
 const MIN_WARMING_TIME: Duration = Duration::from_millis(500);
+/// After a cold start of the fleet, the time in which a replica loads its page sets and serves the queries
+/// that the outage has delayed. It asks no owner meanwhile. See `journal/design/cold-fleet-start.md`.
+const COLD_START_TIME: Duration = Duration::from_secs(2);
 /// How long a warming replica waits for a list. The scan of a 48 GB cache takes a few seconds.
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 /// For this long, the list of an absent replica is loaded again whenever another owner leaves.
@@ -76,11 +79,13 @@ impl Schedule {
     }
 
     /// Returns whether a warming replica has nothing more to wait for. No list may be due.
-    pub fn is_warming_complete(&self, now: Instant) -> bool {
+    pub fn is_warming_complete(&self, is_cold_start: bool, now: Instant) -> bool {
         let Some(since) = self.warming_since else { return false };
-        let mut senders = self.view.list_other_owners().filter(|it| it.state == MemberState::Ready);
+        let mut senders =
+            self.view.previous.list_members().iter().filter(|it| it.state == MemberState::Ready);
         let has_all_lists = senders.all(|sender| self.loaded_list_ids.contains_key(&sender.index));
-        now >= since + if has_all_lists { MIN_WARMING_TIME } else { LIST_TIMEOUT }
+        let min_time = if is_cold_start { COLD_START_TIME } else { MIN_WARMING_TIME };
+        now >= since + if has_all_lists { min_time } else { LIST_TIMEOUT }
     }
 }
 
@@ -128,16 +133,26 @@ mod tests {
     }
 
     #[test]
+    fn cold_start_needs_no_list_and_takes_longer() {
+        let now = Instant::now();
+        let mut schedule = Schedule::default();
+        schedule.set_view(create_view(&[Warming; 4]).into(), now);
+        assert!(schedule.is_warming_complete(false, now + MIN_WARMING_TIME));
+        assert!(!schedule.is_warming_complete(true, now + MIN_WARMING_TIME));
+        assert!(schedule.is_warming_complete(true, now + COLD_START_TIME));
+    }
+
+    #[test]
     fn warms_from_one_fresh_list_of_each_ready_replica_or_until_the_timeout() {
         let now = Instant::now();
         let schedule = &mut Schedule::default();
         let states = [Warming, Ready, Ready, Warming];
         assert!(load_due_lists(schedule, states, 2, now).is_empty());
-        assert!(!schedule.is_warming_complete(now + MIN_WARMING_TIME));
-        assert!(schedule.is_warming_complete(now + LIST_TIMEOUT));
+        assert!(!schedule.is_warming_complete(false, now + MIN_WARMING_TIME));
+        assert!(schedule.is_warming_complete(false, now + LIST_TIMEOUT));
         assert_eq!(load_due_lists(schedule, states, 3, now), [[1, 2, 3]]);
         assert!(load_due_lists(schedule, states, 5, now).is_empty());
-        assert!(!schedule.is_warming_complete(now));
-        assert!(schedule.is_warming_complete(now + MIN_WARMING_TIME));
+        assert!(!schedule.is_warming_complete(false, now));
+        assert!(schedule.is_warming_complete(false, now + MIN_WARMING_TIME));
     }
 }

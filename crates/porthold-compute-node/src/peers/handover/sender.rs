@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::Handover;
 use super::partition::partition_pages;
-use crate::peers::membership::{HotList, MemberState, View};
+use super::{Handover, compute_coalescing_delay};
+use crate::peers::membership::{HotList, Member, MemberState, View};
 use crate::prewarm::list::encode_list;
 use crate::prewarm::{BACKGROUND_NICENESS, add_jitter, run_with_niceness};
 
@@ -29,6 +29,17 @@ fn needs_new_lists(old_view: &View, view: &View) -> bool {
         || owners.any(|it| is_warming(old_view, it.index) != is_warming(view, it.index))
 }
 
+/// Returns whether pages have begun to move from this replica since `old_view`.
+fn has_new_handover(old_view: &View, view: &View) -> bool {
+    let has_started_draining = view.get_local_state() == MemberState::Draining
+        && old_view.get_local_state() != MemberState::Draining;
+    let has_started_warming = |member: &Member| {
+        member.state == MemberState::Warming
+            && old_view.get_state(member.index) != MemberState::Warming
+    };
+    has_started_draining || view.list_other_owners().any(has_started_warming)
+}
+
 impl Handover {
     /// Sends new lists periodically, and at once when pages start to move from this replica.
     pub(super) async fn send_lists(&self) {
@@ -46,6 +57,10 @@ impl Handover {
                 let is_changed =
                     |_: &()| needs_new_lists(&listed_view, &self.membership.get_view());
                 let _ = changes.wait_for(is_changed).await;
+                let delay = add_jitter(compute_coalescing_delay(&self.membership.get_view()));
+                let is_urgent =
+                    |_: &()| has_new_handover(&listed_view, &self.membership.get_view());
+                let _ = tokio::time::timeout(delay, changes.wait_for(is_urgent)).await;
             };
             listed_view = tokio::select! {
                 view = refresh_lists => view,
@@ -68,6 +83,10 @@ impl Handover {
     /// Computes and sends the lists of the current view, and returns that view. Cancel safe.
     async fn publish_lists(&self, niceness: i32) -> Arc<View> {
         let view = Arc::clone(&self.membership.get_view());
+        // No other replica waits for these lists, and each that joins would cause another scan.
+        if view.is_fleet_joining {
+            return view;
+        }
         let id = rand::random_range(1..=u64::MAX);
         let mut lists = BTreeMap::new();
         if view.get_local_state() != MemberState::Absent
@@ -138,6 +157,20 @@ mod tests {
 
     use super::*;
     use crate::peers::membership::create_view;
+
+    #[test]
+    fn only_the_start_of_a_handover_needs_lists_at_once() {
+        let cases = [
+            ([Ready, Absent], [Ready, Warming], true),
+            ([Ready, Ready], [Draining, Ready], true),
+            ([Ready, Warming], [Ready, Ready], false),
+            ([Warming, Warming], [Ready, Warming], false),
+        ];
+        for (old_states, states, expected) in cases {
+            let is_new = has_new_handover(&create_view(&old_states), &create_view(&states));
+            assert_eq!(is_new, expected, "{old_states:?} to {states:?}");
+        }
+    }
 
     #[test]
     fn lists_are_computed_again_when_a_warming_starts_or_ends() {

@@ -133,6 +133,12 @@ impl Membership {
         }
     }
 
+    /// Returns the time to the next multiple of `interval`, so that one wake-up sends to all watchers.
+    fn compute_heartbeat_delay(&self, interval: Duration) -> Duration {
+        let phase_micros = self.created_at.elapsed().as_micros() % interval.as_micros();
+        interval - Duration::from_micros(phase_micros as u64)
+    }
+
     async fn send_announcements(&self, mut connection: FramedConnection) -> Result<Infallible> {
         let watcher: ComputeAddress = run_with_timeout(receive_message(&mut connection)).await?;
         let record_watcher =
@@ -178,7 +184,7 @@ impl Membership {
             send_message(&mut connection, &announcement).await?;
             if unsent_list.is_none() && new_list.is_none() {
                 tokio::select! {
-                    () = sleep(interval) => {}
+                    () = sleep(self.compute_heartbeat_delay(interval)) => {}
                     _ = outbox.changed() => {}
                     _ = changes.wait_for(|()| self.get_local_state() != state) => {}
                 }

@@ -22,6 +22,8 @@ struct Entry {
     /// `None` while it is silent or unreachable.
     state: Option<MemberState>,
     contacted_at: Option<Instant>,
+    /// See [`Member::has_joined_concurrently`].
+    has_joined_concurrently: bool,
 }
 
 impl Entry {
@@ -56,6 +58,7 @@ impl Directory {
             is_known: true,
             state: None,
             contacted_at: None,
+            has_joined_concurrently: false,
         };
         let Some(index) = self.find_index(&node.name) else {
             self.entries.push(entry);
@@ -113,7 +116,21 @@ impl Directory {
         let is_changed = entry.state != Some(state) || entry.contacted_at.is_none();
         entry.state = Some(state);
         entry.contacted_at = Some(now);
+        if is_changed {
+            self.update_concurrent_joins();
+        }
         is_changed
+    }
+
+    fn update_concurrent_joins(&mut self) {
+        let is_local_warming = self.get_state(self.local_index) == MemberState::Warming;
+        for entry in &mut self.entries {
+            entry.has_joined_concurrently = match entry.state {
+                Some(MemberState::Warming) => is_local_warming,
+                Some(MemberState::Ready) => is_local_warming && entry.has_joined_concurrently,
+                _ => false,
+            };
+        }
     }
 
     /// Records that compute `index` is silent or unreachable.
@@ -173,6 +190,7 @@ impl Directory {
                 admin_address: entry.node.admin_address.clone(),
                 is_local: index == self.local_index,
                 state: self.get_state(index),
+                has_joined_concurrently: entry.has_joined_concurrently,
             })
             .collect()
     }
@@ -214,6 +232,26 @@ mod tests {
         assert_eq!(list_addresses(&directory), ["a:1", "b:1"]);
         assert_eq!(directory.record_watcher(create_address("replica-2", "d"), now), 2);
         assert_eq!(list_addresses(&directory), ["a:1", "b:1", "d:1"]);
+    }
+
+    #[test]
+    fn remembers_a_concurrent_join_until_the_local_warming_ends_or_that_replica_leaves() {
+        let (nodes, now) = (create_file(), Instant::now());
+        let mut directory = Directory::new(&nodes, &nodes[0]);
+        let steps = [
+            (1, MemberState::Warming, false),
+            (0, MemberState::Warming, true),
+            (1, MemberState::Ready, true),
+            (0, MemberState::Ready, false),
+            (0, MemberState::Warming, false),
+            (1, MemberState::Warming, true),
+            (1, MemberState::Draining, false),
+        ];
+        for (step_index, (index, state, expected)) in steps.into_iter().enumerate() {
+            directory.record_state(index, state, now);
+            let other_member = directory.list_members().pop().unwrap();
+            assert_eq!(other_member.has_joined_concurrently, expected, "step_index={step_index}");
+        }
     }
 
     #[test]

@@ -38,11 +38,14 @@ pub(crate) struct Membership {
     transport: Transport,
     /// False without `peer_reads`: this compute then serves no peer and loads no hot list.
     can_own_pages: bool,
+    created_at: Instant,
     directory: Mutex<Directory>,
     /// Replaced under the lock of `directory`.
     view: ArcSwap<View>,
     /// Whether `view` has this compute and another member.
     has_peers: AtomicBool,
+    /// Whether this process has neither restored its cache nor finished a warming.
+    has_cold_cache: AtomicBool,
     /// Notifies of each change of `view` or of the known computes.
     changes: watch::Sender<()>,
     /// Notifies with the index of each compute that connects to this one.
@@ -60,9 +63,11 @@ impl Membership {
             identity: context.cluster.get_identity(),
             transport: context.transport.clone_without_redirects(),
             can_own_pages: context.cluster.settings.peer_reads,
+            created_at: Instant::now(),
             directory: Mutex::new(Directory::new(&context.cluster.nodes, &context.node)),
             view: ArcSwap::default(),
             has_peers: AtomicBool::new(false),
+            has_cold_cache: AtomicBool::new(true),
             changes: watch::Sender::default(),
             new_watchers: tokio::sync::broadcast::Sender::new(NEW_WATCHER_QUEUE_LENGTH),
             hot_lists: HotLists::default(),
@@ -79,6 +84,17 @@ impl Membership {
     #[inline]
     pub(crate) fn has_peers(&self) -> bool {
         self.has_peers.load(Relaxed)
+    }
+
+    /// Returns whether this replica has just started cold, together with most of the others.
+    #[inline]
+    pub(crate) fn is_cold_start(&self) -> bool {
+        self.has_cold_cache.load(Relaxed) && self.get_view().is_fleet_joining
+    }
+
+    /// Records that the cache has its pages, so that no later warming is a cold start.
+    pub(crate) fn record_warm_cache(&self) {
+        self.has_cold_cache.store(false, Relaxed);
     }
 
     /// Returns a receiver that is notified after each change of the view or of the known computes.
@@ -118,6 +134,7 @@ impl Membership {
     /// Makes this replica ready, if it is warming.
     pub(crate) fn finish_warming(&self) {
         use MemberState::{Ready, Warming};
+        self.record_warm_cache();
         self.update_local_state(|state| if state == Warming { Ready } else { state });
     }
 

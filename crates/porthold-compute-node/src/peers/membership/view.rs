@@ -3,6 +3,9 @@
 use porthold_core::PageId;
 use porthold_routing::ownership::Ownership;
 
+/// A fleet is cold if it has more than this many owners for each established one.
+const MAX_OWNERS_PER_ESTABLISHED_OWNER: usize = 4;
+
 /// A compute's part in the fleet's cache. Its number is part of the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
 #[repr(i32)]
@@ -21,11 +24,6 @@ impl MemberState {
     pub(crate) fn is_current(self) -> bool {
         matches!(self, Self::Warming | Self::Ready)
     }
-
-    /// Returns whether the replica was an owner before the handovers in progress.
-    fn is_previous(self) -> bool {
-        matches!(self, Self::Ready | Self::Draining)
-    }
 }
 
 /// A replica that is not [`MemberState::Absent`].
@@ -38,6 +36,20 @@ pub(crate) struct Member {
     /// Whether it is this compute.
     pub(crate) is_local: bool,
     pub(crate) state: MemberState,
+    /// Whether it has been warming during this compute's current warming.
+    pub(crate) has_joined_concurrently: bool,
+}
+
+impl Member {
+    /// Returns whether the replica was an owner before the handovers in progress.
+    fn is_previous_owner(&self) -> bool {
+        matches!(self.state, MemberState::Ready | MemberState::Draining)
+    }
+
+    /// Returns whether the replica is a previous owner that was ready before this compute began to warm.
+    fn is_established(&self) -> bool {
+        self.is_previous_owner() && !self.has_joined_concurrently
+    }
 }
 
 /// The owner function over some members.
@@ -51,6 +63,10 @@ pub(crate) struct Owners {
 impl Owners {
     pub(crate) fn new(members: Vec<Member>) -> Self {
         Self { ownership: Ownership::new(members.iter().map(|member| &member.name)), members }
+    }
+
+    pub(crate) fn list_members(&self) -> &[Member] {
+        &self.members
     }
 
     #[inline]
@@ -77,17 +93,30 @@ pub(crate) struct View {
     pub(crate) current: Owners,
     /// Has no members unless a handover is in progress.
     pub(crate) previous: Owners,
+    /// Whether this replica warms together with most others, so that few pages can be handed over.
+    pub(crate) is_fleet_joining: bool,
 }
 
 impl View {
     pub(crate) fn new(members: Vec<Member>) -> Self {
-        let select_owners = |is_selected: fn(MemberState) -> bool| {
-            Owners::new(members.iter().filter(|it| is_selected(it.state)).cloned().collect())
+        let select_owners = |is_selected: fn(&Member) -> bool| {
+            Owners::new(members.iter().filter(|it| is_selected(it)).cloned().collect())
         };
-        let has_handover = members.iter().any(|member| member.state != MemberState::Ready);
-        let previous =
-            if has_handover { select_owners(MemberState::is_previous) } else { Owners::default() };
-        Self { current: select_owners(MemberState::is_current), previous, members }
+        let current = select_owners(|it| it.state.is_current());
+        let established_count = members.iter().filter(|it| it.is_established()).count();
+        let is_fleet_joining = members
+            .iter()
+            .any(|it| it.is_local && it.state == MemberState::Warming)
+            && current.members.len() > 1.max(MAX_OWNERS_PER_ESTABLISHED_OWNER * established_count);
+        let previous = if is_fleet_joining {
+            // Otherwise the first to become ready would be asked for every page, and have none.
+            select_owners(Member::is_established)
+        } else if members.iter().any(|member| member.state != MemberState::Ready) {
+            select_owners(Member::is_previous_owner)
+        } else {
+            Owners::default()
+        };
+        Self { members, current, previous, is_fleet_joining }
     }
 
     pub(crate) fn list_members(&self) -> &[Member] {
@@ -143,6 +172,7 @@ pub(crate) fn create_view(states: &[MemberState]) -> View {
         admin_address: String::new(),
         is_local: index == 0,
         state,
+        has_joined_concurrently: false,
     };
     let members = states.iter().enumerate().map(create_member);
     View::new(members.filter(|member| member.state != MemberState::Absent).collect())
@@ -171,6 +201,33 @@ mod tests {
         for page in list_pages() {
             let client_index = router.find_successor(page, |index| states[4 - index].is_current());
             assert_eq!(view.find_owner(page).unwrap().index, 4 - client_index.unwrap());
+        }
+    }
+
+    #[test]
+    fn fleet_is_joining_only_if_few_owners_have_pages_to_hand_over() {
+        let cases: [(&[MemberState], bool); 5] = [
+            (&[Warming], false),
+            (&[Warming, Warming], true),
+            (&[Warming, Warming, Warming, Ready], false),
+            (&[Warming, Warming, Warming, Warming, Ready], true),
+            (&[Ready, Warming, Warming, Warming, Warming], false),
+        ];
+        for (states, expected) in cases {
+            assert_eq!(create_view(states).is_fleet_joining, expected, "{states:?}");
+        }
+    }
+
+    #[test]
+    fn replica_that_joined_concurrently_is_a_previous_owner_unless_the_fleet_is_joining() {
+        for (states, expected) in
+            [([Warming, Ready, Ready], true), ([Warming, Ready, Warming], false)]
+        {
+            let mut members = create_view(&states).members;
+            members[1].has_joined_concurrently = true;
+            let view = View::new(members);
+            let is_previous = view.previous.members.iter().any(|member| member.index == 1);
+            assert_eq!(is_previous, expected, "{states:?}");
         }
     }
 

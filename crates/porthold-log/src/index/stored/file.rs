@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::{Error, Result, compute_checksum};
-use porthold_server::{BackgroundWriter, read_cached};
+use porthold_server::{BackgroundWriter, CacheProbe};
 
 /// Some bytes of a file.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,6 +23,7 @@ pub(in crate::index) struct FileRange {
 pub(in crate::index) struct IndexFile {
     pub file: File,
     pub length: u64,
+    probe: CacheProbe,
     is_damaged: AtomicBool,
 }
 
@@ -37,7 +38,7 @@ impl IndexFile {
             self.file.read_exact_at(&mut bytes, offset).map_err(|error| {
                 self.report_damage(format!("cannot read offset={offset}: {error}"))
             })?;
-        } else if !read_cached(&self.file, offset, &mut bytes) {
+        } else if !self.probe.read_cached(&self.file, offset, &mut bytes) {
             return Err(Error::Unavailable("the index is not in memory".into()));
         }
         if compute_checksum(&bytes) != checksum {
@@ -85,6 +86,7 @@ impl IndexFileWriter {
     pub fn finish(mut self) -> Result<IndexFile> {
         self.writer.write_back().map_err(describe_write_error)?;
         let file = self.writer.into_inner();
-        Ok(IndexFile { file, length: self.length, is_damaged: AtomicBool::new(false) })
+        let probe = CacheProbe::new(&file, self.length);
+        Ok(IndexFile { file, length: self.length, probe, is_damaged: AtomicBool::new(false) })
     }
 }

@@ -8,7 +8,6 @@
 //! plain transaction on the caller's connection (`direct`).
 //! See journal/design/sqlite-script-isolation.md and journal/design/sqlite-group-commit.md.
 
-mod callbacks;
 mod cancellation;
 mod direct;
 mod program;
@@ -20,12 +19,12 @@ use std::sync::Arc;
 
 use porthold_core::{Error, Lsn};
 
-use self::callbacks::CallbackLayout;
 pub(super) use self::direct::Script;
 use self::direct::execute_directly;
 use self::program::{Mismatch, Program};
 pub(crate) use self::shared_queue::SharedQueue;
 pub(super) use self::verified::VerifiedScripts;
+use super::callbacks::CallbackLayout;
 use super::functions::Call;
 use super::statement::OwnedValue;
 use crate::Result;

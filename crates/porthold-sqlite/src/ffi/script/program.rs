@@ -10,7 +10,7 @@ use std::ffi::CStr;
 use rusqlite::ErrorCode;
 use rusqlite::ffi::SQLITE_ERROR;
 
-use super::callbacks::CallbackLayout;
+use crate::ffi::callbacks::CallbackLayout;
 use crate::ffi::connection::{RawConnection, create_sql_error};
 use crate::ffi::keyword::split_keyword;
 use crate::ffi::report::add_vfs_reason;

@@ -1,7 +1,5 @@
 //! The fetches and round trips of cold queries. The files are deterministic, and so are the counts.
 
-use std::sync::LazyLock;
-
 use super::simulation::{LocalFile, replay_partly_cached_reads, replay_reads};
 
 /// A pseudorandom function of the integer column `i`.
@@ -87,20 +85,22 @@ pub const RANGE_QUERIES: [(&str, usize); 21] = [
     ("SELECT unicode(body) FROM documents WHERE id = 1", 1),
 ];
 
-pub static FILES: LazyLock<[(&str, LocalFile); 4]> = LazyLock::new(|| {
-    let create_file =
-        |pragmas, is_fragmented| LocalFile::create(&create_schema(pragmas, 60_000, is_fragmented));
+fn create_file(pragmas: &str, is_fragmented: bool) -> LocalFile {
+    LocalFile::create(&create_schema(pragmas, 60_000, is_fragmented))
+}
+
+fn create_files() -> [(&'static str, LocalFile); 4] {
     [
         ("default", create_file("", false)),
         ("small pages", create_file("PRAGMA page_size=1024", false)),
         ("fragmented", create_file("", true)),
         ("auto_vacuum", create_file("PRAGMA page_size=2048; PRAGMA auto_vacuum=FULL", true)),
     ]
-});
+}
 
 #[test]
 fn point_query_fetches_only_its_pages() {
-    for (name, file) in FILES.iter() {
+    for (name, file) in &create_files() {
         for sql in POINT_QUERIES {
             let cost = replay_reads(&file.bytes, &file.trace_reads(sql, true));
             assert_eq!(cost.fetch_count, cost.needed_count, "{name}: {sql}");
@@ -111,7 +111,7 @@ fn point_query_fetches_only_its_pages() {
 #[test]
 fn range_query_takes_few_round_trips_and_at_most_twice_its_fetches() {
     let mut failures = Vec::new();
-    for (name, file) in FILES.iter() {
+    for (name, file) in &create_files() {
         for (sql, min_speedup) in RANGE_QUERIES {
             let cost = replay_reads(&file.bytes, &file.trace_reads(sql, true));
             let report = format!("{name}: {cost:?}: {sql}");
@@ -128,7 +128,7 @@ fn range_query_takes_few_round_trips_and_at_most_twice_its_fetches() {
 /// In a fragmented file, only each page of a chain names the next.
 #[test]
 fn consecutive_overflow_chain_is_prefetched_to_its_end() {
-    let file = &FILES[0].1;
+    let file = create_file("", false);
     let offsets = file.trace_reads("SELECT body FROM documents WHERE id = 1", true);
     let cost = replay_reads(&file.bytes, &offsets);
     assert!(cost.round_trip_count * 20 < cost.needed_count, "{cost:?}");
@@ -137,7 +137,7 @@ fn consecutive_overflow_chain_is_prefetched_to_its_end() {
 
 #[test]
 fn scan_keeps_its_root_through_thousands_of_hits() {
-    let file = &FILES[0].1;
+    let file = create_file("", false);
     let offsets = file.trace_reads(RANGE_QUERIES[1].0, true);
     let offsets: Vec<_> = offsets.into_iter().flat_map(|offset| [offset; 8]).collect();
     let cost = replay_partly_cached_reads(&file.bytes, &offsets, 5000);
@@ -147,7 +147,7 @@ fn scan_keeps_its_root_through_thousands_of_hits() {
 /// Without `mmap_size`, SQLite does not read again the pages in its own cache.
 #[test]
 fn lookups_are_predicted_from_first_reads_alone() {
-    let file = &FILES[0].1;
+    let file = create_file("", false);
     let cost = replay_reads(&file.bytes, &file.trace_reads(RANGE_QUERIES[6].0, false));
     assert!(cost.round_trip_count * 10 < cost.needed_count, "{cost:?}");
     assert!(cost.fetch_count <= 2 * cost.needed_count, "{cost:?}");
@@ -155,7 +155,7 @@ fn lookups_are_predicted_from_first_reads_alone() {
 
 #[test]
 fn reads_in_file_order_are_prefetched() {
-    for (name, file) in FILES.iter() {
+    for (name, file) in &create_files() {
         let offsets: Vec<_> = (0..file.bytes.len() as u64).step_by(512).collect();
         let cost = replay_reads(&file.bytes, &offsets);
         assert!(cost.round_trip_count * 100 < cost.needed_count, "{name}: {cost:?}");

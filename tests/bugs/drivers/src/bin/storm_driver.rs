@@ -71,7 +71,7 @@ fn locate_counter(index: u64) -> (PageId, usize) {
     (page, 8 * (index % COUNTERS_PER_PAGE) as usize)
 }
 
-/// Does what the table in `docs/client.md` says.
+/// Does what the table in `docs/guide/client.md` says.
 async fn pay_with_library(client: &Client, payment: &Payment) -> Outcome {
     let (page, offset) = locate_counter(payment.index);
     let mut commit = Commit::new()
