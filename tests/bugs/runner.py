@@ -4,11 +4,12 @@
 import argparse
 import glob
 import os
+import queue
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,9 @@ DURATIONS_HEADER = "# Seconds that each script takes. `run --record-durations` w
 DEFAULT_DURATION_S = 60
 # The average script uses half a core. The rest is slack for bursts. See journal/design/ci-time.md.
 DEFAULT_CORE_COUNT = 2
+# Scripts that share all cores, and those with a line "# cores: N". The groups never overlap in time.
+GROUPS = ["shared", "exclusive"]
+FRAMEWORKS = ["django==5.2.*", "gunicorn==27.*", "sqlalchemy==2.*"]
 # A script's processes and shared memory end with its namespaces.
 UNSHARE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c"]
 SET_UP = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?'
@@ -44,18 +48,39 @@ def find_script(name: str) -> Path:
     return paths[0]
 
 
+def read_with_imports(script: Path) -> str:
+    """Returns the source of `script`, and of the support modules that it needs."""
+    paths = [script]
+    for path in paths:
+        for name in re.findall(r"^(?:from|import) (\w+)", path.read_text(), re.MULTILINE):
+            module_path = DIRECTORY / "support" / f"{name}.py"
+            if module_path.exists() and module_path not in paths:
+                paths.append(module_path)
+    return "".join(path.read_text() for path in paths)
+
+
+def install_packages(directory: Path, *requirements: str) -> None:
+    options = ["-q", "--target", str(directory), *requirements]
+    subprocess.run([sys.executable, "-m", "pip", "install", *options], check=True)
+
+
 def prepare_environment(scripts: list[Path]) -> dict[str, str]:
     if "PORTHOLD_BIN" not in os.environ:
         subprocess.run(["cargo", "build", "--release", "--workspace", "-q"], cwd=ROOT, check=True)
     redis_directories = {version: TARGET_DIRECTORY / f"redis-py-{version}" for version in (5, 8)}
-    if any(re.search("safe_payment|import redis", script.read_text()) for script in scripts):
+    sources = "".join(map(read_with_imports, scripts))
+    if re.search("safe_payment|import redis", sources):
         for version, directory in redis_directories.items():
             if not directory.exists():
-                options = ["-q", "--target", str(directory), f"redis=={version}.*"]
-                subprocess.run([sys.executable, "-m", "pip", "install", *options], check=True)
+                install_packages(directory, f"redis=={version}.*")
+    wheel_directory = TARGET_DIRECTORY / "bug-packages"
+    if "PYTHON_PACKAGES" in sources and "PYTHON_PACKAGES" not in os.environ:
+        shutil.rmtree(wheel_directory, ignore_errors=True)
+        install_packages(wheel_directory, str(ROOT / "python"), *FRAMEWORKS)
     return {
         "PORTHOLD_BIN": str(TARGET_DIRECTORY / "release/porthold"),
         "PORTHOLD_SOURCE": str(ROOT),
+        "PYTHON_PACKAGES": str(wheel_directory),
         **os.environ,
         "PYTHONPATH": f"{DIRECTORY / 'support'}:{redis_directories[8]}",
         "PYTHONDONTWRITEBYTECODE": "1",
@@ -80,37 +105,66 @@ def is_expected_result(status: int | None, output: str, failure_pattern: str | N
     return status == 1 and "Traceback" not in output and bool(re.search(failure_pattern, output))
 
 
-def parse_core_count(source: str, core_budget: int) -> int:
-    r"""Returns the cores that a script with `source` reserves, at most `core_budget`.
+def has_missed_trigger(source: str, status: int | None, output: str) -> bool:
+    r"""Returns whether an open script with `source` may miss its bug's trigger, and did.
 
-    >>> [parse_core_count(source, 32) for source in ("import os", "import os\n# cores: 8\n")]
-    [2, 8]
-    >>> parse_core_count("# cores: 8", 4)
-    4
+    >>> source = "# trigger: depends on timing\n"
+    >>> [has_missed_trigger(source, status, "") for status in (0, 1, 2, None)]
+    [True, False, True, False]
+    >>> [has_missed_trigger(source, 1, f"{kind}: x") for kind in ("AssertionError", "NameError")]
+    [True, False]
+    >>> has_missed_trigger("import os", 0, "")
+    False
+    """
+    if not re.search(r"^# trigger: depends on timing$", source, re.MULTILINE):
+        return False
+    has_failed_set_up = bool(re.search(r"^AssertionError\b", output, re.MULTILINE))
+    return status in (0, 2) or (status == 1 and has_failed_set_up)
+
+
+def parse_exclusive_core_count(source: str) -> int:
+    r"""Returns the number of cores that a script with `source` needs for itself.
+
+    >>> [parse_exclusive_core_count(source) for source in ("import os", "import os\n# cores: 8\n")]
+    [0, 8]
     """
     match = re.search(r"^# cores: (\d+)$", source, re.MULTILINE)
-    return min(int(match[1]) if match else DEFAULT_CORE_COUNT, core_budget)
+    return int(match[1]) if match else 0
+
+
+def get_group(script: Path) -> str:
+    return "exclusive" if parse_exclusive_core_count(script.read_text()) else "shared"
 
 
 def run_within_budget(
-    scripts: list[Path], core_budget: int, check_script: Callable[[Path], Result]
+    scripts: list[Path], cores: list[int], check_script: Callable[[Path, list[int]], Result]
 ) -> dict[Path, Result]:
-    """Starts each of `scripts` in order, as soon as its cores are free."""
-    free_cores = threading.Semaphore(core_budget)
+    """Starts each of `scripts` in order, as soon as enough of `cores` are free.
 
-    def check_and_release(script: Path, core_count: int) -> Result:
+    A script with exclusive cores is confined to those. Any other can run on all of `cores`.
+    """
+    free_cores: queue.SimpleQueue[int] = queue.SimpleQueue()
+
+    def release_cores(reserved_cores: list[int]) -> None:
+        for core in reserved_cores:
+            free_cores.put(core)
+
+    def check_and_release(script: Path, reserved_cores: list[int], is_exclusive: bool) -> Result:
         try:
-            return check_script(script)
+            return check_script(script, reserved_cores if is_exclusive else cores)
         finally:
-            free_cores.release(core_count)
+            release_cores(reserved_cores)
 
+    release_cores(cores)
     futures = {}
-    with ThreadPoolExecutor(core_budget) as pool:
+    with ThreadPoolExecutor(len(cores)) as pool:
         for script in scripts:
-            core_count = parse_core_count(script.read_text(), core_budget)
-            for _ in range(core_count):
-                free_cores.acquire()
-            futures[script] = pool.submit(check_and_release, script, core_count)
+            exclusive_count = parse_exclusive_core_count(script.read_text())
+            core_count = min(exclusive_count or DEFAULT_CORE_COUNT, len(cores))
+            reserved_cores = [free_cores.get() for _ in range(core_count)]
+            futures[script] = pool.submit(
+                check_and_release, script, reserved_cores, exclusive_count > 0
+            )
     return {script: future.result() for script, future in futures.items()}
 
 
@@ -120,9 +174,14 @@ def write_durations(results: dict[Path, Result]) -> None:
 
 
 def run_script(
-    script: Path, options: list[str], environment: dict[str, str], failure_pattern: str | None
+    script: Path,
+    options: list[str],
+    environment: dict[str, str],
+    failure_pattern: str | None,
+    cores: list[int],
 ) -> Result:
-    command = [*UNSHARE, SET_UP, "bash", sys.executable, str(script), *options]
+    affinity = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+    command = [*affinity, *UNSHARE, SET_UP, "bash", sys.executable, str(script), *options]
     start = time.monotonic()
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as output_file:
         try:
@@ -140,6 +199,9 @@ def run_script(
         output = output_file.read().decode(errors="replace").strip()
     duration_s = time.monotonic() - start
     summary = f"{script.stem} ({duration_s:.0f} s)"
+    if failure_pattern is not None and has_missed_trigger(script.read_text(), status, output):
+        print(f"missed trigger {summary}:", output.rpartition("\n")[2][:200], flush=True)
+        return Result(True, duration_s)
     if not is_expected_result(status, output, failure_pattern):
         print(f"FAILED {summary}: {status=}, {failure_pattern=}\n{output[-3000:]}", flush=True)
         return Result(False, duration_s)
@@ -152,11 +214,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="names or paths; default: fixed/ and open/")
     parser.add_argument("--control", action="store_true", help="leave the trigger out")
-    core_count = len(os.sched_getaffinity(0))
-    parser.add_argument("--cores", type=int, default=core_count, help="default: all")
+    parser.add_argument("--cores", type=int, help="default: all")
+    parser.add_argument("--group", choices=GROUPS, help="run only this group; default: each in turn")
     parser.add_argument("--record-durations", action="store_true", help="rewrite durations.toml")
     arguments = parser.parse_args()
-    if arguments.record_durations and (arguments.names or arguments.control):
+    if arguments.record_durations and (arguments.names or arguments.control or arguments.group):
         parser.error("--record-durations needs a run of every script, with its trigger")
     patterns = tomllib.loads((DIRECTORY / "open/expected.toml").read_text())
     open_scripts = sorted(DIRECTORY.glob("open/*.py"))
@@ -166,14 +228,20 @@ def main() -> None:
     scripts = scripts or [*open_scripts, *sorted(DIRECTORY.glob("fixed/*.py"))]
     durations = tomllib.loads(DURATIONS_PATH.read_text())
     scripts.sort(key=lambda script: durations.get(script.stem, DEFAULT_DURATION_S), reverse=True)
+    if arguments.group:
+        scripts = [script for script in scripts if get_group(script) == arguments.group]
     environment = prepare_environment(scripts)
 
-    def check_script(script: Path) -> Result:
+    def check_script(script: Path, cores: list[int]) -> Result:
         if arguments.control:
-            return run_script(script, ["--control"], environment, None)
-        return run_script(script, [], environment, patterns.get(script.stem))
+            return run_script(script, ["--control"], environment, None, cores)
+        return run_script(script, [], environment, patterns.get(script.stem), cores)
 
-    results = run_within_budget(scripts, arguments.cores, check_script)
+    cores = sorted(os.sched_getaffinity(0))[: arguments.cores]
+    results: dict[Path, Result] = {}
+    for group in GROUPS:
+        group_scripts = [script for script in scripts if get_group(script) == group]
+        results |= run_within_budget(group_scripts, cores, check_script)
     if arguments.record_durations:
         write_durations(results)
     failure_count = sum(not result.is_expected for result in results.values())

@@ -4,6 +4,7 @@ Eight connections each commit 65,536 one-byte writes to 4-byte records. No fault
 With --control, the records have 256 bytes, so that a page has fewer runs.
 """
 
+# cores: 4
 import collections
 import sys
 import time

@@ -7,7 +7,7 @@ With --control, the links have 100 MB/s.
 import os
 import sys
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, ReplyError, wait_until
 from log_support import create_page_commit
 from support import call_with_retry, read_number
 
@@ -26,7 +26,9 @@ def restrict_subscribers(nodes, source_name):
 
 def is_stale(connection):
     reply = connection.call("PAGE.READ", "MIN", 0, "TIMEOUT", 1000, 0, 0, 8)
-    return "TIMEOUT waiting_on=replay" in str(reply)
+    if is_error := isinstance(reply, ReplyError):
+        print(f"{reply=}")
+    return is_error
 
 
 os.environ["STRESS_DIRECTORY"] = "/dev/shm"

@@ -13,7 +13,7 @@ import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, ReplyError, wait_until
 
 os.environ["STRESS_DIRECTORY"] = "/dev/shm"
 RATE = "800mbit" if "--control" in sys.argv else "8mbit"
@@ -33,7 +33,9 @@ def write_commits(connection, page):
 
 def is_stale(connection):
     reply = connection.call("PAGE.READ", "MIN", 0, "TIMEOUT", 1000, WRITER_COUNT, 0, 8)
-    return "TIMEOUT waiting_on=replay" in str(reply)
+    if is_error := isinstance(reply, ReplyError):
+        print(f"{reply=}")
+    return is_error
 
 
 with Cluster("--replicas", 6, "--shards", 1, "--cache-size", "64MiB", has_network=True) as nodes:

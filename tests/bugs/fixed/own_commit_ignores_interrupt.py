@@ -3,6 +3,7 @@
 --control: the script shares a commit.
 """
 
+# cores: 4
 import sqlite3
 import threading
 import time

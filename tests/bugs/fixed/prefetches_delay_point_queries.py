@@ -3,6 +3,7 @@
 --control: no range query runs.
 """
 
+# cores: 4
 import statistics
 import threading
 import time

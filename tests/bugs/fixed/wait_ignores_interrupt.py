@@ -1,5 +1,6 @@
 """sqlite3_interrupt does not end porthold_wait. Exits 1 while the fault exists."""
 
+# cores: 4
 import contextlib
 import sqlite3
 import sys

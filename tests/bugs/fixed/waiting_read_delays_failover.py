@@ -3,6 +3,7 @@
 With --control, no read is waiting.
 """
 
+# cores: 4
 import signal
 import sys
 import time

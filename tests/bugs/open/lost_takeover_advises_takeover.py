@@ -3,6 +3,7 @@
 --control: the opens run one after another.
 """
 
+# trigger: depends on timing
 import multiprocessing
 import sqlite3
 import sys

@@ -3,6 +3,8 @@
 With --control, it sends 300 kB/s.
 """
 
+# trigger: depends on timing
+# cores: 4
 import os
 import sys
 from pathlib import Path

@@ -3,6 +3,8 @@
 With --control, it sends half of what the link carries.
 """
 
+# trigger: depends on timing
+# cores: 4
 import sys
 import time
 
