@@ -14,8 +14,8 @@ mod page_reads;
 pub mod resp;
 
 pub use client::{
-    Client, ClientOptions, ClientStatistics, Commit, CommitAttempt, NodeAddress, NodeStatus,
-    PageSlice, Pages, Query, Session, Slice,
+    Client, ClientOptions, ClientStatistics, Commit, CommitAttempt, ForwardedReply, NodeAddress,
+    NodeStatus, PageSlice, Pages, Query, Session, Slice,
 };
 pub use log_client::{LogClient, RoundClient};
 pub use page_client::PageClient;

@@ -10,29 +10,46 @@ use porthold_protocol::resp::Arguments;
 use crate::arguments::{Keyword, TypedArguments, check_limit, reject_argument, set_option};
 use crate::limits::{MAX_ID_BYTES, MAX_OPERATIONS};
 
-/// Returns the transaction, its deadline, and its `SESSION` token or 0. `admit_commit` turns any `TIMEOUT`
+/// The arguments of `TXN.COMMIT` before its operations.
+pub(crate) struct CommitHeader<'a> {
+    pub(crate) id: &'a [u8],
+    pub(crate) since: Option<Lsn>,
+    pub(crate) token: Option<Lsn>,
+    pub(crate) timeout: Option<Duration>,
+}
+
+impl<'a> CommitHeader<'a> {
+    /// Takes the id and the options from `arguments`.
+    #[inline]
+    pub(crate) fn parse(arguments: &mut Arguments<'a>) -> Result<Self> {
+        let id = arguments.take_bytes("id")?;
+        check_limit("id_bytes", id.len() as u64, MAX_ID_BYTES as u64)?;
+        let (mut since, mut timeout, mut token) = (None, None, None);
+        loop {
+            let mut rest = arguments.clone();
+            match Keyword::new(rest.take_bytes("operation")?).as_bytes() {
+                b"SINCE" => set_option(&mut since, "SINCE", rest.take_lsn()?)?,
+                b"SESSION" => set_option(&mut token, "SESSION", rest.take_lsn()?)?,
+                b"TIMEOUT" => set_option(&mut timeout, "TIMEOUT", rest.take_timeout()?)?,
+                _ => return Ok(Self { id, since, token, timeout }),
+            }
+            *arguments = rest;
+        }
+    }
+}
+
+/// Returns the transaction, its deadline, and its `SESSION` token or 0. `admit_commit` turns the header
 /// into the deadline before any operation is parsed, so that a refusal is cheap.
 pub(crate) fn parse_commit(
     mut arguments: Arguments<'_>,
     page_count: u64,
-    admit_commit: impl FnOnce(Option<Duration>) -> Result<Deadline>,
+    admit_commit: impl FnOnce(&CommitHeader<'_>) -> Result<Deadline>,
 ) -> Result<(Transaction, Deadline, Lsn)> {
-    let id = arguments.take_bytes("id")?;
-    check_limit("id_bytes", id.len() as u64, MAX_ID_BYTES as u64)?;
-    let (mut since, mut timeout, mut token) = (None, None, None);
-    let mut word = arguments.take_bytes("operation")?;
-    loop {
-        match Keyword::new(word).as_bytes() {
-            b"SINCE" => set_option(&mut since, "SINCE", arguments.take_lsn()?)?,
-            b"SESSION" => set_option(&mut token, "SESSION", arguments.take_lsn()?)?,
-            b"TIMEOUT" => set_option(&mut timeout, "TIMEOUT", arguments.take_timeout()?)?,
-            _ => break,
-        }
-        word = arguments.take_bytes("operation")?;
-    }
-    let deadline = admit_commit(timeout)?;
+    let header = CommitHeader::parse(&mut arguments)?;
+    let deadline = admit_commit(&header)?;
+    let CommitHeader { id, since, token, .. } = header;
     let mut operations = Vec::with_capacity(arguments.len() / 4 + 1);
-    loop {
+    while let Some(word) = arguments.next() {
         let operation = parse_operation(word, &mut arguments, page_count);
         operations.push(operation.map_err(|error| match error {
             Error::Invalid(reason) => {
@@ -40,8 +57,6 @@ pub(crate) fn parse_commit(
             }
             other => other,
         })?);
-        let Some(next_word) = arguments.next() else { break };
-        word = next_word;
     }
     check_limit("operation_count", operations.len() as u64, MAX_OPERATIONS as u64)?;
     let transaction = Transaction { id: Bytes::copy_from_slice(id), since, operations };

@@ -34,6 +34,7 @@ use porthold_net::Credentials;
 use tokio_util::sync::DropGuard;
 
 pub use commit::{Commit, CommitAttempt};
+pub use forwarding::ForwardedReply;
 pub use query::{PageSlice, Pages, Query, Session, Slice};
 use state::Shared;
 

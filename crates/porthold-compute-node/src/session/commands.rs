@@ -248,9 +248,7 @@ impl<'a> Session<'a> {
                 {
                     return Ok(Admission::Deferred);
                 }
-                let reply =
-                    ForwardedCommand::parse(arguments)?.execute(port, self.get_arrival_time());
-                self.push_command(bytes, reply.map_ok(Outcome::Encoded));
+                self.start_forwarding(ForwardedCommand::parse(arguments)?, bytes)?;
             }
             keyword => {
                 self.state.handshake.require_access(Access::ReadOnly)?;

@@ -4,7 +4,7 @@
 //!
 //! 1. Consecutive reads run together, and so do consecutive commits. Any other command, and a
 //!    change between reads and commits, waits until everything before it has been answered.
-//! 2. Commits take their positions in the log in request order.
+//! 2. Commits take their positions in the log in request order, also through `PRIMARY`.
 //! 3. A `LATEST` or `MIN` read never returns a lower LSN than an earlier reply (promise P3). One
 //!    that overtook an earlier read is repeated at that read's LSN before its reply is sent.
 //! 4. `LATEST` reads that were received together share one confirmation of the log's end, after
@@ -14,6 +14,7 @@
 //! answered as soon as it ends, as if it had a connection of its own.
 
 mod commands;
+mod forwarding;
 mod latency;
 mod latest_reads;
 mod memory;
@@ -39,6 +40,7 @@ use self::memory::{COMMAND_OVERHEAD_BYTES, SessionMemory};
 use self::packed_reads::PackedBatch;
 use self::redirects::RedirectState;
 use crate::arguments::{DEFAULT_TIMEOUT, TypedArguments};
+use crate::commit::CommitHeader;
 use crate::commit_backlog::CommitBacklog;
 use crate::confirmation::Confirmation;
 use crate::handshake::Handshake;
@@ -89,6 +91,9 @@ enum Class {
 enum Outcome {
     Read(ReadRequest, ReadData),
     Commit(Lsn),
+    ForwardedCommit(Lsn),
+    /// The id and the error of a commit that `PRIMARY` sent, and that got no reply.
+    UnansweredCommit(Box<[u8]>, Error),
     Encoded(Vec<u8>),
     /// The result of a [`Confirmation`], which has no reply of its own.
     LogEnd(Result<Lsn>),
@@ -129,6 +134,8 @@ pub(crate) struct SessionState {
     /// The highest LSN of any reply so far.
     session_lsn: Lsn,
     commit_order: CommitOrder,
+    /// An untagged forwarded commit that got no reply. Until it has an outcome, no other id may commit.
+    unanswered_commit_id: Option<Box<[u8]>>,
     redirects: RedirectState,
 }
 
@@ -139,6 +146,7 @@ impl SessionState {
             is_inside_multi: false,
             session_lsn: Lsn(0),
             commit_order: CommitOrder::default(),
+            unanswered_commit_id: None,
             redirects: RedirectState::default(),
         }
     }
@@ -209,7 +217,7 @@ impl<'a> Session<'a> {
         self.ordered.is_empty() && self.tagged.is_empty() && self.latest_reads.is_empty()
     }
 
-    /// Returns whether the client needs a new connection to reach the primary.
+    /// Returns whether the client needs a new connection for its commits.
     pub(crate) fn must_reconnect(&self) -> bool {
         self.state.redirects == RedirectState::MustClose
     }
@@ -273,13 +281,15 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Returns the deadline of a commit with the argument `timeout`, or refuses it. It is refused as by
+    /// Returns the deadline of a commit with `header`, or refuses it. It is refused as by
     /// [`Self::admit_new_work`], or if it has spent half of its timeout in its connection's backlog.
     fn admit_commit(
         &mut self,
         request_bytes: usize,
-        timeout: Option<Duration>,
+        header: &CommitHeader<'_>,
     ) -> Result<Deadline> {
+        self.check_commit_order(header.id)?;
+        let timeout = header.timeout;
         let duration = timeout.unwrap_or(DEFAULT_TIMEOUT);
         self.admit_new_work(duration, COMMIT_DELAY_FACTOR)?;
         let Some(backlog) = self.commit_backlog.as_mut().filter(|_| self.tag.is_none()) else {
@@ -445,12 +455,17 @@ impl<'a> Session<'a> {
                 Ok(Outcome::Read(request, data)) => self.put_read(tag, &request, &data, output),
                 Ok(Outcome::Commit(lsn)) => {
                     self.counters.increment(Counter::AcknowledgedCommits);
-                    self.state.session_lsn = self.state.session_lsn.max(lsn);
                     if tag.is_none() {
                         self.state.redirects = RedirectState::Committed;
                     }
-                    put_tag(tag, output);
-                    output.put_integer(lsn.0);
+                    self.put_commit(tag, lsn, output);
+                }
+                Ok(Outcome::ForwardedCommit(lsn)) => self.put_commit(tag, lsn, output),
+                Ok(Outcome::UnansweredCommit(id, error)) => {
+                    if tag.is_none() {
+                        self.state.unanswered_commit_id = Some(id);
+                    }
+                    self.put_error(tag, &error, output);
                 }
                 Ok(Outcome::Encoded(reply)) => {
                     put_tag(tag, output);
@@ -503,6 +518,23 @@ impl<'a> Session<'a> {
         request.encode_reply(data, output);
     }
 
+    #[inline]
+    fn put_commit(&mut self, tag: Option<u64>, lsn: Lsn, output: &mut Vec<u8>) {
+        self.record_commit_outcome(tag, lsn);
+        put_tag(tag, output);
+        output.put_integer(lsn.0);
+    }
+
+    /// Records that a commit has succeeded or conflicted at `lsn`.
+    #[inline]
+    fn record_commit_outcome(&mut self, tag: Option<u64>, lsn: Lsn) {
+        self.state.session_lsn = self.state.session_lsn.max(lsn);
+        if tag.is_none() {
+            // `check_commit_order` has admitted no other id.
+            self.state.unanswered_commit_id = None;
+        }
+    }
+
     fn put_error(&mut self, tag: Option<u64>, error: &Error, output: &mut Vec<u8>) {
         if let Error::Diverged(reason) = error {
             // Only this node is of the old history, so the client should try another.
@@ -510,7 +542,7 @@ impl<'a> Session<'a> {
             return self.put_error(tag, &Error::Unavailable(text), output);
         }
         if let Error::Conflict { lsn, .. } = *error {
-            self.state.session_lsn = self.state.session_lsn.max(lsn);
+            self.record_commit_outcome(tag, lsn);
         }
         if tag.is_none() && matches!(error, Error::ReadOnly { .. }) {
             self.state.redirects.record_redirect(Instant::now());
