@@ -4,7 +4,28 @@ A plain connection held the write lock until its commit was durable, so all conn
 log: about 500 a second. [The writer queue's entry](sqlite-writer-queue.md) called early release unsafe, because SQLite returns rows and errors
 with no call to the VFS. The [statement trace](sqlite-statement-trace.md) has since given the VFS the start and the end of each statement.
 
-## What waits
+## No pending byte reaches SQLite
+
+The two sections after this one describe the first design, which let SQLite read pending changes and guarded each way out. Testers found five more ways
+([the bugs](../bugs/sqlite/row-count-shows-lost-commit.md)), and the guards crashed FTS5 twice. The list could not be completed, so it is deleted. Now a read of bytes that
+a pending commit has written waits, in `session/durable_reads.rs`.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which reads wait? | Those that overlap a pending patch | Comparing bytes: an acknowledged change and its lost reversal cancel out, and the read then shows the lost one |
+| Every commit changes the header's change counter | SQLite gets the snapshot's value, and the difference is added to what it writes | A wait, which ends all sharing. Leaving the difference out, which lets the counter go backwards |
+| The page count and the freelist | They are content, and wait | |
+| Scripts through a node | No wait if the bytecode check of the queue passes, the schema is the checked one, and there is no hook or trace callback | "The connection has no functions", which Django and SQLAlchemy never meet. Always waiting, which gives one script for each round trip |
+
+One-row updates a second, from 16 Python processes through the primary's node, on 4 cores at a load average of 47:
+
+| | Before | After |
+|---|---|---|
+| Plain transactions, one row | 3,910 | 593 |
+| Plain transactions, uniform over 20,000 rows | 3,174 | 3,004 |
+| Scripts, one row | 3,049 | 3,105 |
+
+## What waited
 
 The lock passes on once a commit is sequenced. The next holder reads the snapshot under the pending records, and `pending_results.rs` makes
 it wait before the application can learn anything from them.

@@ -55,7 +55,7 @@ pub(crate) enum VfsError {
         "this statement did not run, because the connection still has the pages of a failed write; close its cursors and blobs"
     )]
     UncommittedPages,
-    /// The transaction has read a commit that did not become durable.
+    /// The transaction builds on a commit that did not become durable.
     #[error("{0}")]
     LostBase(String),
     /// The node accepts the process's token for reads, and refuses it for the write lock.

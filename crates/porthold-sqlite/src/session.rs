@@ -2,6 +2,7 @@
 //! atomic commit.
 
 mod commit;
+mod durable_reads;
 mod write_lock;
 
 use std::cell::RefCell;
@@ -11,7 +12,6 @@ use porthold_embed::{PageGuard, Position};
 
 pub(crate) use self::commit::Pipeline;
 use self::commit::Writer;
-pub(crate) use self::write_lock::Dependency;
 use self::write_lock::PendingBase;
 use crate::error::{VfsError, VfsResult};
 use crate::fetch_buffer::FetchBuffer;
@@ -50,7 +50,12 @@ pub(crate) struct Session<'a> {
     /// Whether a script or a writer queue has taken the lock ahead of its transaction. It returns no
     /// result before the transaction's end.
     pub is_lock_reserved: bool,
+    /// Whether no code of the application can observe the rows that SQLite reads under the reserved
+    /// lock. Those reads do not wait until `base` is durable.
+    pub may_read_pending_rows: bool,
     base: Option<PendingBase>,
+    /// The file's change counter, less the one that SQLite has under its shared lock.
+    counter_shift: u32,
     /// How many more writes load their pages before they take the lock. A miss in a write renews it.
     pub dry_run_count: u32,
     /// Whether writes take no lock, and so can never commit.
@@ -88,7 +93,9 @@ impl<'a> Session<'a> {
             lock: None,
             holds_lock: false,
             is_lock_reserved: false,
+            may_read_pending_rows: false,
             base: None,
+            counter_shift: 0,
             dry_run_count: 0,
             is_dry_run: false,
             writes: PageWrites::default(),
@@ -154,6 +161,7 @@ impl<'a> Session<'a> {
 
     /// Keeps the file's first `max_length` bytes in memory, until the transaction writes or ends.
     pub fn preload_bytes(&mut self, max_length: u64) -> VfsResult<()> {
+        self.wait_for_base()?;
         let (mut bytes, length) = (Vec::new(), self.get_file_size().min(max_length) as usize);
         bytes
             .try_reserve_exact(length)
@@ -176,6 +184,8 @@ impl<'a> Session<'a> {
             }
         }
         self.is_reading = true;
+        // If SQLite has cached a shifted counter, the difference makes it drop its pages.
+        self.counter_shift = 0;
         self.snapshot_slot.set_snapshot(Some(self.view.lsn));
         Ok(())
     }
@@ -210,7 +220,7 @@ impl<'a> Session<'a> {
     }
 
     /// Fills `output` and returns whether it lies within the file. The rest is zeroed.
-    pub fn read_bytes(&self, offset: u64, output: &mut [u8]) -> VfsResult<bool> {
+    fn read_bytes(&self, offset: u64, output: &mut [u8]) -> VfsResult<bool> {
         if let Some(bytes) =
             self.preloaded_bytes.get(offset as usize..offset as usize + output.len())
         {
@@ -237,13 +247,9 @@ impl<'a> Session<'a> {
             }
             Ok::<_, VfsError>(())
         };
-        // The first page has the schema's version.
-        let dependency = if offset == 0 { Dependency::Schema } else { Dependency::Rows };
         for (index, offset, range) in split_into_blocks(offset, length) {
             let layers = self.list_own_layers();
-            if self.view.read_block(layers, index, offset, &mut output[range], read_snapshot)? {
-                self.record_dependency(dependency);
-            }
+            self.view.read_block(layers, index, offset, &mut output[range], read_snapshot)?;
         }
         Ok(length == output.len())
     }

@@ -3,14 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use porthold_core::{Lsn, PAGE_SIZE, PageId, PendingChanges};
+use porthold_core::{Lsn, PageId, PendingChanges};
 
 use crate::layout::get_block_page;
 use crate::write_set::{Sectors, WriteSet};
-
-/// The fields of SQLite's header that any commit may change, and that only pragmas return: the
-/// change counter, the page count, the freelist, and the last writer's counter and version.
-const HEADER_COUNTERS: [Range<usize>; 2] = [24..40, 92..100];
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -26,9 +22,6 @@ pub(crate) struct View {
 impl View {
     /// Fills `output` from `offset` in a block. `layers`, newest first, lie on top of the view, and
     /// `read_snapshot` supplies the bytes that no layer holds.
-    ///
-    /// Returns whether `pending_changes` may have made the bytes differ from the snapshot's, other
-    /// than in [`HEADER_COUNTERS`].
     pub fn read_block<'a, E>(
         &self,
         layers: impl IntoIterator<Item = &'a WriteSet>,
@@ -36,7 +29,7 @@ impl View {
         offset: usize,
         output: &mut [u8],
         mut read_snapshot: impl FnMut(PageId, usize, &mut [u8]) -> Result<(), E>,
-    ) -> Result<bool, E> {
+    ) -> Result<(), E> {
         let end = offset + output.len();
         let list_ranges = |sectors: Sectors| {
             sectors.list_ranges().map(move |range| range.start.max(offset)..range.end.min(end))
@@ -49,12 +42,11 @@ impl View {
             }
             missing = missing.subtract(block.sectors);
         }
-        let mut is_changed = false;
         for range in list_ranges(missing) {
             let output = &mut output[range.start - offset..range.end - offset];
-            is_changed |= self.read_range(block_index, range, output, &mut read_snapshot)?;
+            self.read_range(block_index, range, output, &mut read_snapshot)?;
         }
-        Ok(is_changed)
+        Ok(())
     }
 
     /// Like [`Self::read_block`], with no layers.
@@ -64,29 +56,16 @@ impl View {
         range: Range<usize>,
         output: &mut [u8],
         mut read_snapshot: impl FnMut(PageId, usize, &mut [u8]) -> Result<(), E>,
-    ) -> Result<bool, E> {
+    ) -> Result<(), E> {
         let page = get_block_page(block_index);
-        let changes = self.pending_changes.as_deref();
-        let changes = changes.filter(|changes| changes.find_last_change(self.lsn, page).is_some());
-        let Some(changes) = changes else {
-            return read_snapshot(page, range.start, output).map(|()| false);
+        let Some(changes) = &self.pending_changes else {
+            return read_snapshot(page, range.start, output);
         };
         // A page that was appended is not cached until it is durable.
-        if changes.overwrites_range(self.lsn, page, range.clone()) {
-            changes.apply_to_slice(self.lsn, page, range.start, output);
-            return Ok(true);
+        if !changes.overwrites_range(self.lsn, page, range.clone()) {
+            read_snapshot(page, range.start, output)?;
         }
-        let mut durable_block = [0; PAGE_SIZE];
-        read_snapshot(page, range.start, &mut durable_block[range.clone()])?;
-        output.copy_from_slice(&durable_block[range.clone()]);
         changes.apply_to_slice(self.lsn, page, range.start, output);
-        if block_index == 0 {
-            for field in HEADER_COUNTERS {
-                for index in field.start.max(range.start)..field.end.min(range.end) {
-                    durable_block[index] = output[index - range.start];
-                }
-            }
-        }
-        Ok(*output != durable_block[range])
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use crate::{Error, Lsn, PageId, PageRange, PatchRedo, PatchView, Record, Redo, Result};
+use crate::{Error, Lsn, PAGE_SIZE, PageId, PageRange, PatchRedo, PatchView, Record, Redo, Result};
 
 /// The memory that is kept for reuse after a large commit.
 const MAX_SPARE_BYTES: usize = 128 << 10;
@@ -122,6 +122,24 @@ impl PendingChanges {
         patch_lsn.max(self.find_last_discard(after_lsn, page))
     }
 
+    /// Returns the parts of `range` in `page` that each change above `after_lsn` writes.
+    pub fn list_changed_ranges(
+        &self,
+        after_lsn: Lsn,
+        page: PageId,
+        range: Range<usize>,
+    ) -> impl Iterator<Item = Range<usize>> {
+        let discarded = self.find_last_discard(after_lsn, page).map(|_| 0..PAGE_SIZE);
+        let written = self.list_patches(after_lsn, page).flat_map(|patch| {
+            let patch = PatchView::from_validated(&self.patch_bytes[patch.range.clone()]);
+            let runs = patch.runs().map(|(offset, run)| offset..offset + run.len());
+            runs.chain(patch.is_zeroing().then_some(0..PAGE_SIZE))
+        });
+        (written.chain(discarded))
+            .map(move |run| run.start.max(range.start)..run.end.min(range.end))
+            .filter(|run| !run.is_empty())
+    }
+
     /// Returns true if one change above `after_lsn` replaces all of `range` in `page`, so that
     /// [`Self::apply_to_slice`] needs no snapshot for it.
     pub fn overwrites_range(&self, after_lsn: Lsn, page: PageId, range: Range<usize>) -> bool {
@@ -162,7 +180,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::{CommitId, PAGE_SIZE, Patch, encode_commit};
+    use crate::{CommitId, Patch, encode_commit};
 
     const PAGE_COUNT: usize = 4;
     type Pages = [[u8; PAGE_SIZE]; PAGE_COUNT];
@@ -205,6 +223,11 @@ mod tests {
                 let index = random.random_range(0..PAGE_COUNT);
                 let (page, range) = (PageId(index as u64), 30..random.random_range(31..100));
                 let mut slice = old_pages[index][range.clone()].to_vec();
+                for run in changes.list_changed_ranges(*lsn, page, range.clone()) {
+                    slice[run.start - range.start..run.end - range.start].fill(0xEE);
+                }
+                let is_listed = |(byte, expected): (&u8, &u8)| byte == expected || *byte == 0xEE;
+                assert!(slice.iter().zip(&pages[index][range.clone()]).all(is_listed));
                 if changes.overwrites_range(*lsn, page, range.clone()) {
                     slice.fill(0xEE);
                 }

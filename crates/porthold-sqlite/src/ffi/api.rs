@@ -65,7 +65,6 @@ declare_api! {
     12 bind_value / sqlite3_bind_value (*mut sqlite3_stmt, c_int, *const sqlite3_value) -> c_int;
     13 busy_handler / sqlite3_busy_handler (*mut sqlite3, *const c_void, *mut c_void) -> c_int;
     14 busy_timeout / sqlite3_busy_timeout (*mut sqlite3, c_int) -> c_int;
-    15 changes / sqlite3_changes (*mut sqlite3) -> c_int;
     16 close / sqlite3_close (*mut sqlite3) -> c_int;
     17 collation_needed / sqlite3_collation_needed (*mut sqlite3, *mut c_void, *const c_void) -> c_int;
     22 column_count / sqlite3_column_count (*mut sqlite3_stmt) -> c_int;

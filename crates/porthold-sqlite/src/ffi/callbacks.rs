@@ -155,12 +155,7 @@ impl CallbackLayout {
     /// Returns false only if `connection` is known to have no commit, rollback, update or pre-update hook.
     pub fn may_have_hooks(&self, connection: RawConnection) -> bool {
         may_have_callback(connection, self.transaction_hooks.as_deref())
-            || self.may_have_row_hooks(connection)
-    }
-
-    /// Returns false only if `connection` is known to have no update or pre-update hook.
-    pub fn may_have_row_hooks(&self, connection: RawConnection) -> bool {
-        may_have_callback(connection, self.row_hooks.as_deref())
+            || may_have_callback(connection, self.row_hooks.as_deref())
     }
 
     /// Returns the address and argument of each function of the collation `name`, if they can be read.

@@ -375,7 +375,6 @@ unsafe extern "C" fn fetch_page(
         *output = std::ptr::null_mut();
         let fetch = |file: &mut OpenFile| {
             file.check_held_lock()?;
-            file.check_pending_read()?;
             if let Some(page) = file.try_pin_page(offset as u64, length as usize) {
                 *output = page.cast_mut().cast();
             }

@@ -20,7 +20,6 @@ mod lock_wait;
 mod mistaken_file;
 mod module_blobs;
 mod open_file;
-mod pending_results;
 mod permissions;
 mod private_state;
 mod queue_connection;

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_core::Error;
 use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{
     SQLITE_ABORT, SQLITE_FULL, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_TRUNCATE,
@@ -526,7 +525,7 @@ impl OpenFile {
         self.session.begin_write().inspect_err(|_| self.session.end_write())?;
         self.may_have_leaked_lock = false;
         self.record_early_results();
-        if must_commit_first || self.session.get_dependency().is_some() {
+        if must_commit_first {
             self.request_end_events();
         }
         Ok(())
@@ -582,7 +581,7 @@ impl OpenFile {
         if keeps_snapshot { self.session.end_write() } else { self.session.end_read() }
     }
 
-    /// As for [`Session::read_bytes`].
+    /// As for [`Session::read_durable_bytes`].
     pub fn read_bytes(&mut self, offset: u64, output: &mut [u8]) -> VfsResult<bool> {
         // If SQLite has cached pages, this is its first read under the lock. The LSN decides, not
         // the header's change counter, which can repeat after a failover.
@@ -592,18 +591,7 @@ impl OpenFile {
             output.copy_from_slice(&UNMATCHED_VERSION);
             return Ok(true);
         }
-        let is_complete = match self.session.read_bytes(offset, output) {
-            // The commits under a long write transaction have superseded its snapshot.
-            Err(VfsError::Cluster(Error::TooOld { .. }))
-                if self.session.get_dependency().is_some() =>
-            {
-                self.session.wait_for_base()?;
-                self.session.read_bytes(offset, output)
-            }
-            result => result,
-        }?;
-        self.check_pending_read()?;
-        Ok(is_complete)
+        self.session.read_durable_bytes(offset, output)
     }
 
     /// Returns cached bytes, which stay valid until [`Self::unpin_page`].

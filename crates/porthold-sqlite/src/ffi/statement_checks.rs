@@ -62,10 +62,6 @@ impl StatementStart {
             }
             return Err(error);
         }
-        if state.session.get_dependency().is_some() {
-            // SAFETY: guaranteed by the caller.
-            unsafe { state.check_pending_start(self.statement) }?;
-        }
         if !self.may_use_database {
             return Ok(());
         }

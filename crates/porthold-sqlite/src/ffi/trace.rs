@@ -51,8 +51,6 @@ pub(super) struct Tracer {
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
     write_coverage: Cell<WriteCoverage>,
-    /// Whether the last event was the start of a statement that returns no rows and runs alone.
-    has_started_without_rows: Cell<bool>,
 }
 
 /// What gives an end event to each write of the current or last write transaction.
@@ -108,7 +106,6 @@ impl TraceRegistration {
                 refusal: Cell::new(None),
                 committed_statements: RefCell::default(),
                 write_coverage: Cell::new(WriteCoverage::Callback),
-                has_started_without_rows: Cell::new(false),
             })
         });
         tracer.files.borrow_mut().push(file);
@@ -147,12 +144,11 @@ impl Tracer {
         }
     }
 
-    /// Returns true only if one statement is running, and it returns no rows. Unlike a search of the
-    /// prepared statements, it takes constant time.
-    pub fn is_running_without_rows(&self) -> bool {
-        self.has_started_without_rows.get()
-            && self.layout.count_running_statements(self.connection) == 1
-            && !self.is_replaced()
+    /// Returns whether the application has a trace or profile callback.
+    pub fn has_application_callback(&self) -> bool {
+        self.is_replaced()
+            || self.application_trace.get().mask != 0
+            || self.layout.get_trace(self.connection).mask & LEGACY_PROFILE != 0
     }
 
     pub fn is_compiling(&self) -> bool {
@@ -183,7 +179,6 @@ impl Tracer {
             self.application_trace.set(current);
             // These may have ended unobserved.
             self.committed_statements.borrow_mut().clear();
-            self.has_started_without_rows.set(false);
             if self.write_coverage.get() == WriteCoverage::Callback {
                 self.write_coverage.set(WriteCoverage::Incomplete);
             }
@@ -273,9 +268,6 @@ impl Tracer {
             is_only_statement: layout.count_running_statements(connection) == 1,
             is_part_of_commit: layout.is_ending_transaction(connection),
         };
-        // SAFETY: guaranteed by the caller.
-        let has_rows = unsafe { (get_api().column_count)(statement) } > 0;
-        self.has_started_without_rows.set(start.is_only_statement && !has_rows);
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
         let result = self.list_files().try_for_each(|file| unsafe { start.check_file(file) });
         if let Err(error) = result {
@@ -334,7 +326,6 @@ impl Tracer {
     /// `statement` is that of a `SQLITE_TRACE_PROFILE` event. It has halted, or is about to be reset.
     unsafe fn handle_end(&self, statement: *mut sqlite3_stmt) {
         let Self { connection, layout, .. } = *self;
-        self.has_started_without_rows.set(false);
         let commit = (self.committed_statements.borrow_mut())
             .extract_if(.., |(handle, _)| *handle == statement)
             .next();
@@ -348,7 +339,6 @@ impl Tracer {
             }
             let end = StatementEnd { connection, layout, statement };
             self.list_files().for_each(|file| cancel_lock_wait(file));
-            self.list_files().for_each(|file| end.check_pending_result(file));
             self.list_files().for_each(|file| end.reset_busy_write(file));
             self.list_files().for_each(|file| end.end_uncommitted_write(file));
             end.end_failed_release();

@@ -148,6 +148,7 @@ impl<'a> Writer<'a> {
             let group = WriteSet::new(session.get_file_size());
             session.pipeline = Some(Pipeline { group, ..Pipeline::default() });
             session.is_lock_reserved = true;
+            session.may_read_pending_rows = true;
         });
         let mut jobs = Vec::with_capacity(GROUP_JOB_COUNT);
         self.connection.begin_hold();
@@ -166,11 +167,9 @@ impl<'a> Writer<'a> {
             self.commit_group(jobs);
         }
         self.connection.with_session(|session| {
-            session.release_lock();
-            session.is_lock_reserved = false;
+            session.end_reservation();
             session.pipeline = None;
             session.forget_version();
-            session.forget_base();
         });
     }
 

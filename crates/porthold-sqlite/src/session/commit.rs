@@ -5,6 +5,7 @@ use std::time::Duration;
 use porthold_core::{AfterCommit, CommitTicket, Error, Lsn, MAX_RECORD_BYTES, PAGE_SIZE, Result};
 
 use super::Session;
+use super::durable_reads::{CHANGE_COUNTERS, shift_counters};
 use crate::difference::{encode_blocks, encode_version};
 use crate::error::{VfsError, VfsResult};
 use crate::store::compute_commit_timeout;
@@ -20,7 +21,6 @@ const MAX_SPARE_WRITE_BYTES: usize = 256 << 10;
 const DRY_RUNS_PER_MISS: u32 = 64;
 /// The write and read format versions in SQLite's header: 1 for a rollback journal, 2 for WAL.
 const FORMAT_VERSION_RANGE: std::ops::Range<usize> = 18..20;
-const CHANGE_COUNTER_OFFSET: u64 = 24;
 const SCHEMA_COOKIE_OFFSET: u64 = 40;
 
 /// The state of a write transaction outside a writer queue.
@@ -111,30 +111,38 @@ impl Session<'_> {
             return Ok(self.get_file_size() == 0);
         }
         self.preloaded_bytes = Vec::new();
-        self.is_header_field_unchanged(CHANGE_COUNTER_OFFSET)
+        self.is_header_field_unchanged(CHANGE_COUNTERS[0].start)
+    }
+
+    /// Returns whether the schema cookie of the hold's view is `schema_version`.
+    pub fn has_schema_version(&mut self, schema_version: i64) -> VfsResult<bool> {
+        let was_reading = std::mem::replace(&mut self.is_reading, true);
+        let cookie = self.read_header_field(SCHEMA_COOKIE_OFFSET);
+        self.is_reading = was_reading;
+        Ok(cookie? == schema_version as u32)
     }
 
     /// Compares the 32-bit field at `offset` with and without the write transaction's changes.
     fn is_header_field_unchanged(&mut self, offset: u64) -> VfsResult<bool> {
-        let read_field = |session: &Self| {
-            let mut field = [0; size_of::<u32>()];
-            session.read_bytes(offset, &mut field).map(|_| field)
-        };
-        let current_field = read_field(self)?;
+        let current_field = self.read_header_field(offset)?;
         let changes = self.changes.take();
-        let original_field = read_field(self);
+        let original_field = self.read_header_field(offset);
         self.changes = changes;
         Ok(current_field == original_field?)
     }
 
     pub fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> VfsResult<()> {
+        let counter_shift = self.counter_shift;
         let changes = self.prepare_change([offset, offset + bytes.len() as u64])?;
         changes.write_bytes(offset, bytes);
-        // The backup API copies the header of a WAL-mode file, which would then need shared memory.
-        if offset == 0 && bytes[FORMAT_VERSION_RANGE] == [2, 2] {
-            let header = changes.blocks.get_mut(&0).expect("the block was written");
-            header.bytes[FORMAT_VERSION_RANGE].fill(1);
-            self.is_page_cache_stale = true;
+        if offset == 0 {
+            let header = &mut changes.blocks.get_mut(&0).expect("the block was written").bytes;
+            shift_counters(0, header, counter_shift);
+            // The backup API copies the header of a WAL-mode file, which would then need shared memory.
+            if header[FORMAT_VERSION_RANGE] == [2, 2] {
+                header[FORMAT_VERSION_RANGE].fill(1);
+                self.is_page_cache_stale = true;
+            }
         }
         self.spill_blocks()?;
         if self.count_pending_blocks() > MAX_BLOCK_COUNT {

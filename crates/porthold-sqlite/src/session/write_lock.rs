@@ -1,10 +1,9 @@
 //! A connection's holds of the primary's write lock, and the commits that a hold builds on.
 //!
-//! The lock passes on before a commit is durable. The next holder reads that commit, but nothing that
-//! it has read may reach the application until [`Session::wait_for_base`] succeeds (invariant 7).
+//! The lock passes on before a commit is durable. The next holder builds on that commit, and waits in
+//! [`Session::wait_for_base`] before anything that it has written can reach the application (invariant 7).
 //! See journal/design/sqlite-group-commit.md.
 
-use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use porthold_core::{Error, LockGrant, Lsn, Result, WriteLock};
@@ -19,20 +18,8 @@ use crate::store::{RETRY_DELAY, Version};
 /// The last commit that a hold builds on, until it is known to be durable.
 pub(super) struct PendingBase {
     lsn: Lsn,
-    dependency: Cell<Dependency>,
     /// Why the commit may never become durable.
     failure: Option<Error>,
-}
-
-/// What a transaction has read that is not durable.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Dependency {
-    /// At most the counters in the file's header.
-    Counters,
-    Rows,
-    /// SQLite keeps a parsed schema past the transaction, and validates it by a counter that a
-    /// lost commit and its replacement can share.
-    Schema,
 }
 
 impl Session<'_> {
@@ -107,11 +94,10 @@ impl Session<'_> {
         if self.is_reading && !is_unchanged {
             return Err(VfsError::StaleSnapshot);
         }
-        self.base = view.pending_changes.is_some().then(|| PendingBase {
-            lsn: commit_lsn,
-            dependency: Cell::new(Dependency::Counters),
-            failure: None,
-        });
+        self.base = view
+            .pending_changes
+            .is_some()
+            .then_some(PendingBase { lsn: commit_lsn, failure: None });
         self.is_page_cache_stale |= !is_unchanged;
         self.set_version(Version { view, commit_lsn });
         self.holds_lock = true;
@@ -149,23 +135,25 @@ impl Session<'_> {
         self.forget_pending_view();
     }
 
-    /// Drops a view that is no longer used, if SQLite's page cache may have changes that are lost.
+    /// Ends the hold of a script or of a writer queue.
+    pub fn end_reservation(&mut self) {
+        self.is_lock_reserved = false;
+        self.may_read_pending_rows = false;
+        self.release_lock();
+    }
+
+    /// Drops a view that is no longer used, if it has changes that may be lost.
     #[inline]
     pub(super) fn forget_pending_view(&mut self) {
-        if !self.holds_lock && !self.is_reading && self.view.pending_changes.is_some() {
+        if self.holds_lock || self.is_reading {
+            return;
+        }
+        if self.view.pending_changes.is_some() {
             self.forget_version();
         }
-    }
-
-    /// Returns `None` unless the last hold builds on a commit that may not be durable.
-    #[inline]
-    pub fn get_dependency(&self) -> Option<Dependency> {
-        self.base.as_ref().map(|base| base.dependency.get())
-    }
-
-    pub(super) fn record_dependency(&self, dependency: Dependency) {
-        if let Some(base) = &self.base {
-            base.dependency.update(|earlier| earlier.max(dependency));
+        // A script waits for its base after its transaction has ended.
+        if !self.is_lock_reserved {
+            self.base = None;
         }
     }
 
@@ -181,11 +169,11 @@ impl Session<'_> {
             self.confirm_base();
             return Ok(());
         };
-        self.release_lock();
         let failure = Error::Unavailable(format!(
             "the transaction builds on an earlier commit that did not become durable: {cause}"
         ));
         self.base.as_mut().expect("it was read above").failure = Some(failure.clone());
+        self.release_lock();
         Err(failure)
     }
 
@@ -195,13 +183,6 @@ impl Session<'_> {
         self.reader.get_mut().advance_token(base.lsn);
         if self.view.pending_changes.take().is_some() {
             self.view.lsn = base.lsn;
-        }
-    }
-
-    /// Stops tracking the base of a transaction that has ended, and has returned its last result.
-    pub fn forget_base(&mut self) {
-        if self.view.pending_changes.is_none() {
-            self.base = None;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Plain transactions build on commits that are not durable, and never show them.
+//! Plain transactions build on commits that are not durable, and wait before they read their changes.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::mpsc;
@@ -14,6 +14,8 @@ use crate::fixture::*;
 
 const INSERT: &str = "INSERT INTO accounts (id, balance) VALUES (5000, 0)";
 const UPDATE_INSERTED: &str = "UPDATE accounts SET balance = 1 WHERE id = 5000";
+/// Shares no page with [`DEPOSIT`] or [`INSERT`].
+const UNRELATED_DEPOSIT: &str = "UPDATE accounts SET balance = balance + 1 WHERE id = 50";
 const SELECT_BALANCE: &str = "SELECT balance FROM accounts WHERE id = 1";
 
 /// A primary whose log holds back one commit, and a connection that was opened before it.
@@ -66,16 +68,27 @@ fn assert_io_error(error: &rusqlite::Error, context: &str) {
     assert!(!error.to_string().contains("constraint"), "{context}: {error}");
 }
 
+/// Returns the change counter of the newest version of the file, and its copy.
+fn read_change_counters(connection: &Connection) -> [u32; 2] {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("export.db");
+    connection.query_row("SELECT porthold_export(?)", [path.to_str()], |_| Ok(())).unwrap();
+    let bytes = std::fs::read(path).unwrap();
+    [24, 92].map(|offset| u32::from_be_bytes(*bytes[offset..].first_chunk().unwrap()))
+}
+
 #[test]
-fn writers_commit_while_earlier_commits_are_not_durable() {
+fn writers_of_different_pages_commit_while_earlier_commits_are_not_durable() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
-    let reader = primary.create_accounts(10);
+    let reader = primary.create_accounts(100);
+    let [first_counter, _] = read_change_counters(&reader);
+    let deposit = |id: u32| format!("UPDATE accounts SET balance = balance + 1 WHERE id = {id}");
     let transactions = [
-        DEPOSIT.to_owned(),
-        format!("BEGIN; {DEPOSIT}; COMMIT"),
-        format!("BEGIN IMMEDIATE; {DEPOSIT}; COMMIT"),
-        format!("SAVEPOINT first; {DEPOSIT}; RELEASE first"),
+        deposit(10),
+        format!("BEGIN; {}; COMMIT", deposit(30)),
+        format!("BEGIN IMMEDIATE; {}; COMMIT", deposit(50)),
+        format!("SAVEPOINT first; {}; RELEASE first", deposit(70)),
     ];
     let connections = transactions.each_ref().map(|_| primary.connect());
     primary.log.gates().append.replies.hold_if(is_commit);
@@ -89,32 +102,32 @@ fn writers_commit_while_earlier_commits_are_not_durable() {
             wait_until(|| cluster.log.end_lsn().0 > start_lsn.0 + 100);
         }
         assert!(commits.iter().all(|commit| !commit.is_finished()));
-        assert_eq!(get_total(&reader), 1_000);
+        assert_eq!(get_total(&reader), 10_000);
         primary.log.gates().append.replies.open();
     });
-    assert_eq!(get_total(&reader), 1_004);
+    assert_eq!(get_total(&reader), 10_004);
+    assert_eq!(read_change_counters(&reader), [first_counter + 4; 2]);
 }
 
 #[test]
 fn no_result_depends_on_a_lost_commit() {
-    for (sql, mmap_size) in [
+    let statements = [
         SELECT_BALANCE,
-        "SELECT changes()",
-        "SELECT last_insert_rowid()",
+        DEPOSIT,
+        INSERT,
         "SELECT porthold_token()",
         "INSERT INTO accounts (balance) VALUES (porthold_token())",
         "UPDATE accounts SET balance = 0 WHERE id = 1 RETURNING id",
-        "PRAGMA page_count",
-        INSERT,
-        "ROLLBACK",
-        "ROLLBACK TO first",
+        "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance = 100",
+        "DELETE FROM accounts WHERE id = 1 AND balance = 100",
+        "INSERT OR IGNORE INTO accounts (id) VALUES (5000)",
+        "INSERT INTO accounts (id) VALUES (5000) ON CONFLICT DO NOTHING",
         "RELEASE first; COMMIT",
-    ]
-    .into_iter()
-    .zip([0, 1 << 30].into_iter().cycle())
-    {
+    ];
+    for (sql, mmap_size) in statements.into_iter().flat_map(|sql| [(sql, 0), (sql, 1 << 30)]) {
         let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
-        let prefix = format!("PRAGMA mmap_size={mmap_size}; BEGIN; SAVEPOINT first; {DEPOSIT}");
+        let prefix =
+            format!("PRAGMA mmap_size={mmap_size}; BEGIN; SAVEPOINT first; {UNRELATED_DEPOSIT}");
         scenario.connection.execute_batch(&prefix).unwrap();
         let _successor = scenario.lose_commit();
         let connection = &scenario.connection;
@@ -130,38 +143,43 @@ fn no_result_depends_on_a_lost_commit() {
 #[test]
 fn results_include_a_commit_once_it_is_durable() {
     let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
-    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    scenario.connection.execute_batch(&format!("BEGIN; {UNRELATED_DEPOSIT}")).unwrap();
     scenario.complete_commit();
     let (connection, reader) = (&scenario.connection, scenario.primary.connect());
+    let [first_counter, _] = read_change_counters(&reader);
+    connection.execute_batch(DEPOSIT).unwrap();
     assert_eq!(query_value::<i64>(connection, SELECT_BALANCE), 102);
     assert_fails(connection, INSERT, SQLITE_CONSTRAINT_PRIMARYKEY);
     let pinned = scenario.primary.try_connect(&format!("&lsn={}", get_token(connection))).unwrap();
     assert_eq!(query_value::<i64>(&pinned, SELECT_BALANCE), 101);
     connection.execute_batch("COMMIT").unwrap();
     assert_eq!(query_value::<i64>(&reader, SELECT_BALANCE), 102);
+    assert_eq!(read_change_counters(&reader), [first_counter + 1; 2]);
 }
 
 #[test]
-fn write_that_changes_no_row_does_not_depend_on_a_lost_commit() {
-    for sql in [
-        "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance = 100",
-        "DELETE FROM accounts WHERE id = 1 AND balance = 100",
-        "INSERT OR IGNORE INTO accounts (id) VALUES (5000)",
-        "INSERT INTO accounts (id) VALUES (5000) ON CONFLICT DO NOTHING",
-    ] {
-        for next_sql in ["ROLLBACK", "COMMIT", DEPOSIT] {
-            let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
-            scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
-            let _successor = scenario.lose_commit();
-            let connection = &scenario.connection;
-            assert_fails(connection, sql, SQLITE_NOMEM);
-            assert_last_error("did not become durable");
-            let result = connection.execute_batch(next_sql);
-            assert_eq!(result.is_ok(), next_sql == "ROLLBACK", "{sql}; {next_sql}");
-            assert!(connection.is_autocommit(), "{sql}; {next_sql}");
-            assert_eq!(get_total(connection), 10_000, "{sql}; {next_sql}");
-        }
-    }
+fn page_that_a_lost_commit_has_restored_is_not_read() {
+    let mut scenario = Scenario::hold_commit(DEPOSIT);
+    let sql = "SELECT porthold_execute('UPDATE accounts SET balance = 100 WHERE id = 1')";
+    let (writer, grant_count) = (scenario.primary.connect(), count_lock_grants(&scenario.primary));
+    let call = thread::spawn(move || writer.execute_batch(sql));
+    wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
+    scenario.connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let _successor = scenario.lose_commit();
+    call.join().unwrap().unwrap_err();
+    assert_io_error(&scenario.connection.execute_batch(SELECT_BALANCE).unwrap_err(), "");
+}
+
+#[test]
+fn page_count_of_a_lost_commit_is_not_read() {
+    let mut scenario =
+        Scenario::hold_commit("INSERT INTO accounts VALUES (5000, 0, zeroblob(50000))");
+    let (connection, grant_count) =
+        (scenario.primary.connect(), count_lock_grants(&scenario.primary));
+    let begin = thread::spawn(move || connection.execute_batch("BEGIN IMMEDIATE"));
+    wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
+    let _successor = scenario.lose_commit();
+    assert_io_error(&begin.join().unwrap().unwrap_err(), "");
 }
 
 #[test]
@@ -186,7 +204,7 @@ fn record_changed_rows(connection: &mut Connection) -> mpsc::Receiver<i64> {
 
 #[test]
 fn update_hook_sees_no_lost_commit() {
-    for prefix in ["", UPDATE_INSERTED] {
+    for prefix in ["", UNRELATED_DEPOSIT] {
         let mut scenario = Scenario::hold_commit(INSERT);
         scenario.connection.execute_batch(&format!("BEGIN IMMEDIATE; {prefix}")).unwrap();
         let row_ids = record_changed_rows(&mut scenario.connection);
@@ -211,13 +229,15 @@ fn update_hook_of_a_script_sees_no_lost_commit() {
 }
 
 #[test]
-fn transaction_that_has_counted_a_lost_row_cannot_end_without_an_error() {
+fn transaction_that_has_read_no_lost_change_rolls_back_and_cannot_commit() {
     for sql in ["COMMIT", "ROLLBACK", "RELEASE first", "ROLLBACK TO first"] {
         let mut scenario = Scenario::hold_commit(INSERT);
         scenario.connection.execute_batch("SAVEPOINT first").unwrap();
-        assert_eq!(scenario.connection.execute(UPDATE_INSERTED, []), Ok(1));
+        assert_eq!(scenario.connection.execute(UNRELATED_DEPOSIT, []), Ok(1));
         let _successor = scenario.lose_commit();
-        assert_io_error(&scenario.connection.execute_batch(sql).unwrap_err(), sql);
+        let result = scenario.connection.execute_batch(sql);
+        assert_eq!(result.is_ok(), sql.starts_with("ROLLBACK"), "{sql}");
+        assert_eq!(get_total(&scenario.primary.connect()), 10_000, "{sql}");
     }
 }
 
@@ -230,18 +250,14 @@ fn begin_on_lost_insert() -> (Scenario, Node) {
 }
 
 #[test]
-#[should_panic(expected = "the results come from a lost commit")]
 fn changes_and_last_insert_rowid_show_no_lost_commit() {
     let (Scenario { connection, .. }, _successor) = &begin_on_lost_insert();
     let sql = "INSERT INTO accounts (balance) SELECT 0 FROM accounts WHERE id >= 99";
-    if let Ok(change_count) = connection.execute(sql, []) {
-        let results = (change_count, connection.last_insert_rowid());
-        assert_eq!(results, (1, 100), "the results come from a lost commit");
-    }
+    assert_io_error(&connection.execute(sql, []).unwrap_err(), "");
+    assert_eq!((connection.changes(), connection.last_insert_rowid()), (0, 0));
 }
 
 #[test]
-#[should_panic(expected = "the argument comes from a lost commit")]
 fn function_of_the_application_sees_no_lost_commit() {
     let (Scenario { connection, .. }, _successor) = &begin_on_lost_insert();
     let (sender, arguments) = mpsc::channel();
@@ -255,20 +271,9 @@ fn function_of_the_application_sees_no_lost_commit() {
 }
 
 #[test]
-#[should_panic(expected = "the blob comes from a lost commit")]
-fn writable_blob_in_a_changed_row_shows_no_lost_commit() {
-    let mut scenario = Scenario::hold_commit("UPDATE accounts SET padding = x'00' WHERE id = 1");
-    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
-    let _successor = scenario.lose_commit();
-    if let Ok(blob) = scenario.connection.blob_open(MAIN_DB, "accounts", "padding", 1, false) {
-        assert_eq!(blob.len(), 400, "the blob comes from a lost commit");
-    }
-}
-
-#[test]
 fn first_write_to_an_fts5_table_fails_after_a_lost_commit() {
     let table_sql = "CREATE VIRTUAL TABLE temp.notes USING fts5 (body)";
-    for prefix in ["", DEPOSIT] {
+    for prefix in ["", UNRELATED_DEPOSIT] {
         let mut scenario = Scenario::hold_commit(DEPOSIT);
         scenario
             .connection
@@ -299,7 +304,7 @@ fn query_waits_only_for_a_page_that_is_not_durable() {
 #[test]
 fn query_under_a_new_trace_callback_reads_no_lost_commit() {
     let mut scenario = Scenario::hold_commit(DEPOSIT);
-    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    scenario.connection.execute_batch(&format!("BEGIN; {UNRELATED_DEPOSIT}")).unwrap();
     let _successor = scenario.lose_commit();
     // SAFETY: the connection is open.
     #[allow(unsafe_code)]
@@ -312,9 +317,10 @@ fn query_under_a_new_trace_callback_reads_no_lost_commit() {
 #[test]
 fn blob_reads_no_lost_commit() {
     let update = "UPDATE accounts SET padding = zeroblob(400) WHERE id = 1";
-    for (prefix, is_read_only) in [("", true), ("", false), (DEPOSIT, true)] {
+    for (mmap_size, is_read_only) in [(0, true), (0, false), (1 << 30, true), (1 << 30, false)] {
         let mut scenario = Scenario::hold_commit(update);
-        scenario.connection.execute_batch(&format!("BEGIN IMMEDIATE; {prefix}")).unwrap();
+        let prefix = &format!("PRAGMA mmap_size={mmap_size}; BEGIN; {UNRELATED_DEPOSIT}");
+        scenario.connection.execute_batch(prefix).unwrap();
         let _successor = scenario.lose_commit();
         let blob = scenario.connection.blob_open(MAIN_DB, "accounts", "padding", 1, is_read_only);
         assert_io_error(&blob.err().unwrap(), prefix);
@@ -392,15 +398,12 @@ fn schema_of_a_lost_commit_is_never_loaded() {
 }
 
 #[test]
-fn rollback_passes_the_lock_on_before_it_waits() {
+fn rollback_does_not_wait_for_an_earlier_commit() {
     let mut scenario = Scenario::hold_commit(DEPOSIT);
-    let connection = scenario.primary.connect();
-    connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
-    let rollback = thread::spawn(move || connection.execute_batch("ROLLBACK"));
-    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
-    assert!(!rollback.is_finished());
+    for end in ["ROLLBACK", "ROLLBACK", ""] {
+        scenario.connection.execute_batch(&format!("BEGIN; {UNRELATED_DEPOSIT}; {end}")).unwrap();
+    }
     scenario.complete_commit();
-    rollback.join().unwrap().unwrap();
     scenario.connection.execute_batch("COMMIT").unwrap();
     assert_eq!(get_total(&scenario.connection), 10_002);
 }
@@ -487,17 +490,23 @@ fn calls_the_busy_handler_of_the_application() {
 
 #[test]
 fn script_holds_no_lock_while_it_waits_for_the_log() {
+    // The first script runs in the queue, and the second on the caller's connection.
+    check_script_holds_no_lock(&format!("{SELECT_BALANCE}; {DEPOSIT}"));
+    check_script_holds_no_lock("SAVEPOINT first; UPDATE accounts SET balance = 101 WHERE id = 99");
+}
+
+fn check_script_holds_no_lock(script: &str) {
     let mut scenario = Scenario::hold_commit(DEPOSIT);
     let connection = scenario.primary.connect();
     let grant_count = count_lock_grants(&scenario.primary);
-    let sql = format!("SELECT porthold_execute('{SELECT_BALANCE}; SAVEPOINT first; {DEPOSIT}')");
+    let sql = format!("SELECT porthold_execute('{script}')");
     let call = thread::spawn(move || connection.execute_batch(&sql));
     wait_until(|| count_lock_grants(&scenario.primary) > grant_count);
-    scenario.connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+    scenario.connection.execute_batch(&format!("BEGIN; {UNRELATED_DEPOSIT}")).unwrap();
     assert!(!call.is_finished());
     scenario.complete_commit();
     call.join().unwrap().unwrap();
-    assert_eq!(query_value::<i64>(&scenario.connection, SELECT_BALANCE), 103);
+    assert_eq!(get_total(&scenario.connection), 10_003);
 }
 
 #[test]

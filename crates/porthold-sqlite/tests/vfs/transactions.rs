@@ -182,7 +182,7 @@ fn next_write_builds_on_a_commit_whose_outcome_was_unknown() {
     primary.log.gates().append.replies.hold_if(is_commit);
     assert_fails(&short_timeout, DEPOSIT, SQLITE_IOERR_FSYNC);
     assert_eq!(get_total(&short_timeout), 1_000);
-    assert_fails(&short_timeout, &format!("{DEPOSIT} AND balance = 100"), SQLITE_IOERR_WRITE);
+    assert_fails(&short_timeout, &format!("{DEPOSIT} AND balance = 100"), SQLITE_IOERR_READ);
 
     primary.log.gates().append.replies.open();
     connection.execute_batch(DEPOSIT).unwrap();

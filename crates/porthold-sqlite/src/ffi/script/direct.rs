@@ -11,10 +11,12 @@ use rusqlite::ErrorCode;
 use rusqlite::ffi::{SQLITE_ERROR, sqlite3_value};
 
 use crate::Result;
+use crate::error::VfsResult;
 use crate::ffi::connection::{RawConnection, create_sql_error};
 use crate::ffi::dry_run::prefetch_script;
 use crate::ffi::functions::Call;
 use crate::ffi::keyword::{is_data_statement, split_keyword};
+use crate::ffi::open_file::OpenFile;
 use crate::ffi::report::add_vfs_reason;
 use crate::ffi::statement::{Statement, check_parameter_count};
 use crate::ffi::transaction::AbortStatement;
@@ -25,24 +27,31 @@ const TRANSACTIONAL_PRAGMAS: [&str; 3] = ["USER_VERSION", "APPLICATION_ID", "DEF
 /// Bounds the memory of the statements that are compiled ahead.
 const MAX_COMPILED_COUNT: usize = 64;
 
-/// Returns the transaction's token once it is durable.
-pub(super) fn execute_directly(call: &Call<'_>, text: &CStr) -> Result<Lsn> {
+/// Returns the transaction's token once it is durable. With the schema `verified_version`, the script
+/// is known to call no function, collation, virtual table or hook of the application.
+pub(super) fn execute_directly(
+    call: &Call<'_>,
+    text: &CStr,
+    verified_version: Option<i64>,
+) -> Result<Lsn> {
     let arguments = &call.values[1..];
     // SAFETY: the file is the call's database, of which no method is running.
     unsafe { prefetch_script(call.connection.get_file(call.schema), text, arguments) };
     let mut script = Script::new(call.connection, text, arguments);
-    let result = run_transaction(call, &mut script);
+    let last_rowid = call.connection.get_last_rowid();
+    let result = run_transaction(call, &mut script, verified_version);
     roll_back_transaction(call, script.abort_statement.take());
     let token = call.with_file(|file| {
         let session = &mut file.session;
-        session.is_lock_reserved = false;
         session.release_lock();
         // An error may have been caused by a commit that is not durable.
         let token = session.wait_for_base().map(|()| session.get_view_lsn());
-        session.forget_base();
+        session.end_reservation();
         token
-    })?;
-    result.map(|()| token)
+    });
+    let result = token.map_err(Into::into).and_then(|token| result.map(|()| token));
+    // The rowid may follow that of a lost commit.
+    result.inspect_err(|_| call.connection.set_last_rowid(last_rowid))
 }
 
 /// The statements of a script that have not run.
@@ -140,22 +149,39 @@ impl<'a> Script<'a> {
     }
 }
 
-fn run_transaction(call: &Call<'_>, script: &mut Script<'_>) -> Result<()> {
+fn run_transaction(
+    call: &Call<'_>,
+    script: &mut Script<'_>,
+    verified_version: Option<i64>,
+) -> Result<()> {
     script.compile_ahead().map_err(add_vfs_reason)?;
     script.prepare_abort()?;
     let commit_statement = script.prepare_statement(c"COMMIT")?;
     // `BEGIN IMMEDIATE` would wait for `busy_timeout` instead, and write every attached database.
     script.prepare_statement(c"BEGIN")?.execute(|_| {})?;
     reserve_write_lock(call)?;
+    if let Some(schema_version) = verified_version {
+        call.with_file(|file| allow_pending_rows(file, schema_version))?;
+    }
     script.execute_statements().map_err(add_vfs_reason)?;
-    // Another database must not commit what it has copied from a commit that may be lost.
-    let has_attached_database = call.connection.has_attached_database();
-    call.with_file(|file| match file.session.is_writing() && !has_attached_database {
+    // A script that writes nothing has no commit, and its token is the LSN of its base.
+    call.with_file(|file| match file.session.is_writing() {
         true => Ok(()),
         false => file.session.wait_for_base(),
     })?;
     let result = commit_statement.execute(|_| {});
     call.connection.get_commit_outcome(result.map_err(add_vfs_reason))
+}
+
+/// Lets a verified script read the rows of pending commits, unless the application could observe them.
+fn allow_pending_rows(file: &mut OpenFile, schema_version: i64) -> VfsResult<()> {
+    if !file.session.has_schema_version(schema_version)? {
+        file.verified_scripts.clear();
+        return Ok(());
+    }
+    let is_traced = file.get_tracer().is_none_or(|tracer| tracer.has_application_callback());
+    file.session.may_read_pending_rows = !is_traced;
+    Ok(())
 }
 
 /// Waits for the write lock, for at most the connection's `timeout_ms`.

@@ -5,7 +5,8 @@
 //! primary runs scripts on one thread: its writer queue (`shared_queue`). A script goes there only if the
 //! caller's connection compiles it to the same program as the queue's (`program`, remembered by
 //! `verified`), so the queue's connection runs nothing that changes its own state. Any other script is a
-//! plain transaction on the caller's connection (`direct`).
+//! plain transaction on the caller's connection (`direct`). That builds on commits which are not durable
+//! without a wait only if the same check shows that it calls no code of the application.
 //! See journal/design/sqlite-script-isolation.md and journal/design/sqlite-group-commit.md.
 
 mod cancellation;
@@ -38,39 +39,49 @@ pub(super) fn execute_script(call: &Call<'_>) -> Result<Lsn> {
     // This comes first, so that every run of the calling statement is counted.
     VerifiedScripts::track_statement(call);
     let (script, queue) = begin_call(call)?;
-    let Some(queue) = queue else { return call.report_commit(execute_directly(call, script)?) };
-    // SAFETY: the values are arguments of the running call.
-    let arguments = call.values[1..].iter().map(|&value| unsafe { OwnedValue::new(value) });
-    let copy_arguments = || arguments.clone().collect::<rusqlite::Result<Vec<_>>>();
     // Setting a hook compiles no statement again.
     if CallbackLayout::get()?.may_have_hooks(call.connection) {
         call.with_file(|file| file.verified_scripts.clear());
     }
+    let Some(queue) = queue else {
+        let schema_version = find_verified_schema(call, None, script)?.flatten();
+        return call.report_commit(execute_directly(call, script, schema_version)?);
+    };
+    // SAFETY: the values are arguments of the running call.
+    let arguments = call.values[1..].iter().map(|&value| unsafe { OwnedValue::new(value) });
+    let copy_arguments = || arguments.clone().collect::<rusqlite::Result<Vec<_>>>();
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let schema_version = match call.with_file(|file| file.verified_scripts.find(script)) {
-            Some(schema_version) => schema_version,
-            None => {
-                let Ok(program) = verify_script(call, &queue, script)? else { break };
-                // SQLite compiles no statement again when a new function overrides a built-in one.
-                if !program.calls_functions() {
-                    VerifiedScripts::insert(call, script, program.schema_version);
-                }
-                program.schema_version
-            }
-        };
+        let Some(schema_version) = find_verified_schema(call, Some(&queue), script)? else { break };
         match queue.execute_script(call, script, copy_arguments()?, schema_version)? {
             Some(token) => return call.report_commit(token),
             None => call.with_file(|file| file.verified_scripts.clear()),
         }
     }
-    call.report_commit(execute_directly(call, script)?)
+    call.report_commit(execute_directly(call, script, None)?)
+}
+
+/// Returns the [`Program::schema_version`] with which `script` passes [`verify_script`].
+fn find_verified_schema(
+    call: &Call<'_>,
+    queue: Option<&SharedQueue>,
+    script: &CStr,
+) -> Result<Option<Option<i64>>> {
+    if let Some(schema_version) = call.with_file(|file| file.verified_scripts.find(script)) {
+        return Ok(Some(schema_version));
+    }
+    let Ok(program) = verify_script(call, queue, script)? else { return Ok(None) };
+    // SQLite compiles no statement again when a new function overrides a built-in one.
+    if !program.calls_functions() {
+        VerifiedScripts::insert(call, script, program.schema_version);
+    }
+    Ok(Some(program.schema_version))
 }
 
 /// Says whether a script would share a commit, and if not, why.
 pub(super) fn explain_script(call: &Call<'_>) -> Result<String> {
     let (script, queue) = begin_call(call)?;
     let Some(queue) = queue else { return Ok("own commit: the connection uses a node".into()) };
-    Ok(match verify_script(call, &queue, script)? {
+    Ok(match verify_script(call, Some(&queue), script)? {
         Ok(_) => "group commit".into(),
         Err(Mismatch(reason)) => format!("own commit: {reason}"),
     })
@@ -94,10 +105,10 @@ fn begin_call<'a>(call: &'a Call<'_>) -> Result<(&'a CStr, Option<Arc<SharedQueu
     Ok((script, queue.transpose()?))
 }
 
-/// Returns the script's program if the queue would run the same one.
+/// Returns the script's program if it calls no code of the application, and `queue` would run the same one.
 fn verify_script(
     call: &Call<'_>,
-    queue: &SharedQueue,
+    queue: Option<&SharedQueue>,
     script: &CStr,
 ) -> Result<Result<Program, Mismatch>> {
     if CallbackLayout::get()?.may_have_hooks(call.connection) {
@@ -107,5 +118,6 @@ fn verify_script(
         Ok(program) => program,
         mismatch => return Ok(mismatch),
     };
+    let Some(queue) = queue else { return Ok(Ok(program)) };
     Ok(queue.check_program(script, &program, call.options.timeout)?.map(|()| program))
 }

@@ -1,4 +1,4 @@
-//! Remembers which scripts of a connection the queue may run.
+//! Remembers which scripts of a connection have passed `verify_script`.
 //!
 //! A result lasts as long as the compiled form of the statement that calls `porthold_execute`.
 //! SQLite compiles that statement again whenever it would compile the script's statements again,
