@@ -190,7 +190,7 @@ class Load:
 
 def change_everything(deployment: Deployment, wait_for_load: Callable[[], None]) -> None:
     old_binary, new_binary = deployment.old_binary, deployment.new_binary
-    old_version = deployment.list_nodes()[0]["cluster_version"]
+    old_version = deployment.list_nodes()[0]["protocol_versions"]["max"]
     (manifest_version,) = struct.unpack_from(
         "<I", (deployment.directory / "log-0/data/manifest").read_bytes(), 8
     )

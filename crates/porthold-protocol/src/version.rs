@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 /// The versions of the protocols between nodes, embedded computes and commands that this build speaks.
 /// Raise `max` with the first change of a message or a file format after a release, and `min` to the last
 /// release's `max`. Versions 1 and 2 had no preface.
-pub const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 7, max: 7 };
+pub const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: 7, max: 8 };
 /// The versions of stored files that this build reads.
 pub const FILE_VERSIONS: VersionRange = VersionRange { min: 1, max: FileFormat::NEWEST_VERSION };
 

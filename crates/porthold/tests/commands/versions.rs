@@ -7,12 +7,13 @@ use std::time::Duration;
 use porthold_embed::{ClusterHandle, OpenMode};
 use serde_json::json;
 
-use crate::fixture::{Workspace, retry_until_ok, send_http_get};
+use crate::fixture::{Workspace, retry_until_ok, send_http_get, wait_until};
 
-const OWN_VERSIONS: &str = "this build speaks 7-7";
-const OWN_PREFACE: &[u8] = b"\xffPHD\x07\0\0\0\x07\0\0\0";
-const NEWER_PREFACE: &[u8] = b"\xffPHD\x08\0\0\0\x09\0\0\0";
-const NEWER_VERSIONS: &str = "speaks protocol versions 8-9";
+const OWN_VERSIONS: &str = "this build speaks 7-8";
+const FINALIZED_VERSIONS: &str = "this build speaks 8-8";
+const OWN_PREFACE: &[u8] = b"\xffPHD\x08\0\0\0\x08\0\0\0";
+const NEWER_PREFACE: &[u8] = b"\xffPHD\x09\0\0\0\x0a\0\0\0";
+const NEWER_VERSIONS: &str = "speaks protocol versions 9-10";
 const NO_VERSIONS: &str = "sent no protocol versions";
 
 /// Sends `request`, and returns what arrives until the node closes the connection.
@@ -38,34 +39,40 @@ fn start_mock_port(address: &str, reply: &'static [u8]) {
 }
 
 #[track_caller]
-fn wait_for_refusal(peer_versions: &str, get_text: impl Fn() -> String) {
+fn wait_for_refusal(own_versions: &str, peer_versions: &str, get_text: impl Fn() -> String) {
     retry_until_ok(|| {
         let text = get_text();
-        (text.contains(peer_versions) && text.contains(OWN_VERSIONS)).then_some(()).ok_or(text)
+        (text.contains(peer_versions) && text.contains(own_versions)).then_some(()).ok_or(text)
     });
+}
+
+/// Starts a cluster, and waits until every node has taken the version of its new log.
+fn start_finalized_cluster() -> Workspace {
+    let workspace = Workspace::start_cluster("--replicas 0");
+    wait_until(|| workspace.list_nodes("").iter().all(|node| node["cluster_version"] == 8));
+    workspace
 }
 
 #[test]
 fn shows_the_protocol_and_file_versions() {
-    let workspace = Workspace::start_cluster("--replicas 0");
+    let workspace = start_finalized_cluster();
     let version = env!("CARGO_PKG_VERSION");
     assert_eq!(
         workspace.run("--version"),
-        format!("porthold {version}\nprotocol versions 7-7\nfile versions 1-6\n")
+        format!("porthold {version}\nprotocol versions 7-8\nfile versions 1-6\n")
     );
     for node in workspace.list_nodes("") {
         assert_eq!(node["version"], version);
-        assert_eq!(node["protocol_versions"], json!({"min": 7, "max": 7}));
-        assert_eq!(node["cluster_version"], 7);
+        assert_eq!(node["protocol_versions"], json!({"min": 7, "max": 8}));
         assert_eq!(node["file_versions"], json!({"min": 1, "max": 6}));
     }
     let table = Vec::from_iter(workspace.run("status").split_whitespace()).join(" ");
-    assert!(table.ends_with(&format!("{version} 7-7 1-6")), "{table}");
+    assert!(table.ends_with(&format!("{version} 7-8 1-6")), "{table}");
 }
 
 #[test]
 fn every_port_refuses_and_reports_a_client_of_other_versions() {
-    let workspace = Workspace::start_cluster("--replicas 0");
+    let workspace = start_finalized_cluster();
     // How earlier releases start a gRPC connection and a framed one.
     let (grpc_start, framed_start) = (&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &b"\0"[..]);
     for (name, port, request, peer_versions) in [
@@ -77,9 +84,13 @@ fn every_port_refuses_and_reports_a_client_of_other_versions() {
         ("primary", "admin_address", NEWER_PREFACE, NEWER_VERSIONS),
     ] {
         assert_eq!(exchange_bytes(&workspace.get_address(name, port), request), OWN_PREFACE);
-        wait_for_refusal(peer_versions, || workspace.get_node(name)["warning"].to_string());
+        wait_for_refusal(FINALIZED_VERSIONS, peer_versions, || {
+            workspace.get_node(name)["warning"].to_string()
+        });
         let log_path = workspace.locate(&format!("porthold-data/logs/{name}.log"));
-        wait_for_refusal(NO_VERSIONS, || std::fs::read_to_string(&log_path).unwrap());
+        wait_for_refusal(FINALIZED_VERSIONS, NO_VERSIONS, || {
+            std::fs::read_to_string(&log_path).unwrap()
+        });
     }
     let (_, metrics) =
         send_http_get(&workspace.get_address("log-0", "admin_address"), "/metrics", None);
@@ -95,7 +106,7 @@ fn admin_port_executes_a_command_only_for_a_client_with_a_common_version() {
         body.len()
     );
     let address = workspace.get_address("replica-0", "admin_address");
-    let overlapping_preface = b"\xffPHD\x07\0\0\0\x08\0\0\0";
+    let overlapping_preface = b"\xffPHD\x08\0\0\0\x09\0\0\0";
     for (preface, role) in
         [(&b""[..], "replica"), (NEWER_PREFACE, "replica"), (overlapping_preface, "primary")]
     {
@@ -126,11 +137,13 @@ fn nodes_commands_and_embedded_computes_report_servers_of_other_versions() {
             let nodes = workspace.list_nodes("--cluster cluster.toml");
             nodes.into_iter().find(|node| node["name"] == name).unwrap()
         };
-        wait_for_refusal(peer_versions, || get_node("log-0")["error"].to_string());
+        wait_for_refusal(OWN_VERSIONS, peer_versions, || get_node("log-0")["error"].to_string());
         assert_eq!(get_node("log-0")["state"], "incompatible");
-        wait_for_refusal(peer_versions, || get_node("replica-0")["warning"].to_string());
+        wait_for_refusal(OWN_VERSIONS, peer_versions, || {
+            get_node("replica-0")["warning"].to_string()
+        });
         for command in ["promote primary", "export backup"] {
-            wait_for_refusal(peer_versions, || {
+            wait_for_refusal(OWN_VERSIONS, peer_versions, || {
                 let arguments = format!("{command} --cluster cluster.toml");
                 let output = workspace.build_command(&arguments).output().unwrap();
                 assert!(!output.status.success());
@@ -139,7 +152,7 @@ fn nodes_commands_and_embedded_computes_report_servers_of_other_versions() {
         }
         handle.timeout = Duration::from_secs(1);
         for mode in [OpenMode::Replica, OpenMode::TakeOver] {
-            wait_for_refusal(peer_versions, || {
+            wait_for_refusal(OWN_VERSIONS, peer_versions, || {
                 handle.clone().open_blocking(mode).err().unwrap().to_string()
             });
         }
