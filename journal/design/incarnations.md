@@ -127,3 +127,7 @@ The rules were predicates between I/O calls in four files. `decide_recovery` now
 - A log node that [resumes from a memory snapshot](../bugs/restores/memory-snapshot-is-trusted.md) can be the only node in two quorums.
 - A repeated restore that rolls the cluster file back starts from the same bytes as the first (`rolled_back_cluster_file_reuses_lsns`). So does a
   second start from copies of disks that were marked and not yet started.
+
+## The address rules are deleted
+
+Since 0.6.0, a file without the key is refused, and its cluster is [converted once](../bugs/restores/old-file-reaches-other-copy.md).

@@ -140,7 +140,7 @@ impl Cluster {
     /// [`Error::Invalid`] if the file or the credentials are invalid.
     pub fn attach(cluster_file: impl AsRef<Path>) -> Result<Self> {
         let cluster_file = cluster_file.as_ref().to_owned();
-        let config = Arc::new(ClusterConfig::load(&cluster_file)?);
+        let config = Arc::new(ClusterConfig::load_unconverted(&cluster_file)?);
         let credentials = Credentials::load_for_client(&config, &cluster_file)?;
         Ok(Self { config, credentials, cluster_file, layout: None, reservations: Vec::new() })
     }

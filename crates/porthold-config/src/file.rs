@@ -51,8 +51,21 @@ impl ClusterConfig {
     ///
     /// # Errors
     ///
-    /// As [`read_toml`] and [`Self::validate`].
+    /// As [`read_toml`], [`Self::validate`] and [`Self::require_incarnation`].
     pub fn load(path: &Path) -> Result<Self> {
+        let config = Self::load_unconverted(path)?;
+        match config.require_incarnation() {
+            Err(Error::Invalid(text)) => Err(Error::Invalid(format!("{}: {text}", path.display()))),
+            outcome => outcome.map(|_| config),
+        }
+    }
+
+    /// Like [`Self::load`], but accepts a file with no incarnation, to stop or convert its cluster.
+    ///
+    /// # Errors
+    ///
+    /// As [`read_toml`] and [`Self::validate`].
+    pub fn load_unconverted(path: &Path) -> Result<Self> {
         let config: Self = read_toml(path)?;
         config
             .find_violation()

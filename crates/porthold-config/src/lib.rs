@@ -32,7 +32,7 @@ pub struct ClusterConfig {
     /// The database's identity.
     pub database: DatabaseId,
     /// Which restored copy of the database this is. `porthold new-incarnation` sets it. A file from
-    /// before 0.5.0 has none: see [`Self::get_incarnation`].
+    /// before 0.5.0 has none: see [`Self::require_incarnation`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub incarnation: Option<Incarnation>,
     /// Where the history of `incarnation` continues. `porthold new-incarnation` sets it.
@@ -170,8 +170,25 @@ impl NodeConfig {
 }
 
 impl ClusterConfig {
-    /// Returns the incarnation, which is 0 for a file from before 0.5.0. A copy that such a release
-    /// marked has 0 too, so a caller with such a file also presents its log addresses.
+    /// Returns the incarnation that the file names.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if it names none. Such a file does not distinguish a restored copy from its
+    /// original, so it must not be used to read or commit.
+    pub fn require_incarnation(&self) -> Result<Incarnation> {
+        self.incarnation.ok_or_else(|| {
+            Error::Invalid(
+                "the cluster file has no incarnation, as before 0.5.0. If this cluster was never \
+                 restored or started from copies of disks, add `incarnation = \"0\"` as the first \
+                 line of each of its cluster files. Otherwise stop every node, and run \
+                 `porthold new-incarnation` and `porthold mark-restored`, which keep its data"
+                    .into(),
+            )
+        })
+    }
+
+    /// Returns the incarnation, or 0 if the file names none.
     pub fn get_incarnation(&self) -> Incarnation {
         self.incarnation.unwrap_or_default()
     }

@@ -1,13 +1,12 @@
 //! Follows log and page nodes that are replaced at other addresses. A library gets no `SIGHUP`.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 use std::time::Duration;
 
 use porthold_client::LogClient;
 use porthold_client::admin::fetch_cluster_config;
 use porthold_config::ClusterConfig;
-use porthold_core::{Deadline, LogService};
 use porthold_net::Transport;
 use tokio::sync::watch;
 
@@ -53,13 +52,6 @@ pub(crate) async fn follow_addresses(
                         (new.address.clone(), new.admin_address.clone());
                 }
             }
-            // Without an incarnation, the source may be of a copy that an earlier release marked.
-            if initial.incarnation.is_none()
-                && next.nodes != current.nodes
-                && !has_same_restores(&log, &next, &transport).await
-            {
-                continue;
-            }
             current = next;
             let addresses = initial.nodes.iter().zip(&current.nodes);
             transport.set_redirects(
@@ -70,19 +62,4 @@ pub(crate) async fn follow_addresses(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-}
-
-/// Returns whether the log at the addresses of `cluster` answers, and has the gaps that `log` has seen.
-async fn has_same_restores(
-    log: &Weak<LogClient>,
-    cluster: &ClusterConfig,
-    transport: &Transport,
-) -> bool {
-    let Some(lineage) = log.upgrade().map(|log| log.get_lineage()) else { return false };
-    let transport = Transport::new(transport.credentials().clone());
-    let Ok(probe) = LogClient::new(Arc::new(cluster.clone()), transport, "embedded-probe") else {
-        return false;
-    };
-    let status = probe.read_status(Deadline::now() + REQUEST_TIMEOUT).await;
-    status.is_ok() && !lineage.is_empty() && probe.get_lineage().gaps() == lineage.gaps()
 }

@@ -218,9 +218,7 @@ impl ClusterHandle {
             let now = Deadline::now();
             now + PROBE_TIMEOUT.min(deadline.saturating_duration_since(now) / 2)
         };
-        // Without an incarnation, the file may be of a copy at the addresses that `open` has left.
-        let has_incarnation = self.cluster.incarnation.is_some();
-        let mut own_id = if has_incarnation && has_same_log_nodes(&self.cluster, &open.cluster) {
+        let mut own_id = if has_same_log_nodes(&self.cluster, &open.cluster) {
             // Both have one cluster file, whose log nodes have moved since `open` read it.
             let Ok(id) = self.fetch_leadership_id(create_probe_deadline()).await else {
                 return Ok(true);

@@ -1,9 +1,8 @@
 //! Which incarnation and which marked restore a node belongs to (invariant 17).
 
-use porthold_config::Role;
 use porthold_core::{Error, Incarnation, Result};
-use porthold_protocol::log_codec::{check_incarnation, describe_address_mismatch};
-use porthold_protocol::wire::{LogDiskCondition, LogGap, LogOldFile, LogRestore};
+use porthold_protocol::log_codec::check_incarnation;
+use porthold_protocol::wire::{LogDiskCondition, LogGap, LogRestore};
 
 use crate::restore::has_pending_mark;
 use crate::shared::Shared;
@@ -12,22 +11,6 @@ impl Shared {
     /// Fails unless the cluster file of a caller has this node's `incarnation`.
     pub(crate) fn check_incarnation(&self, incarnation: u64) -> Result<()> {
         check_incarnation(Incarnation(incarnation), self.cluster.get_incarnation())
-    }
-
-    /// Fails if a caller whose cluster file is from before 0.5.0 may mean another copy. It must have this
-    /// node's last marked restore or most of its log addresses.
-    pub(crate) fn check_old_file(&self, old_file: Option<&LogOldFile>) -> Result<()> {
-        let Some(LogOldFile { log_addresses, restore }) = old_file else { return Ok(()) };
-        let restores = restore.as_ref().zip(self.get_restore());
-        if restores.is_some_and(|(restore, own)| own.matches(restore)) {
-            return Ok(());
-        }
-        let nodes = self.cluster.list_nodes(Role::Log);
-        let own = Vec::from_iter(nodes.map(|node| self.transport.apply_redirect(&node.address)));
-        if log_addresses.iter().filter(|address| own.contains(address)).count() > own.len() / 2 {
-            return Ok(());
-        }
-        Err(describe_address_mismatch(&own))
     }
 
     /// Returns the last marked restore of this node's log, even after a failure. A disk that is lost or

@@ -31,6 +31,7 @@ pub struct RestoredDisk {
     manifest: LogManifest,
     end_lsn: Lsn,
     has_pending_mark: bool,
+    has_marked_gap: bool,
     tail: LogMarkedTail,
 }
 
@@ -59,7 +60,8 @@ impl RestoredDisk {
         }
         let tail = describe_tail(&manifest, &table);
         let has_pending_mark = has_pending_mark(&manifest, &table);
-        Ok(Self { directory, manifest, end_lsn, has_pending_mark, tail })
+        let has_marked_gap = table.list_gaps().any(|gap| !gap.mark_ids.is_empty());
+        Ok(Self { directory, manifest, end_lsn, has_pending_mark, has_marked_gap, tail })
     }
 
     /// Returns the LSN of the disk's last record.
@@ -75,6 +77,11 @@ impl RestoredDisk {
     /// Returns whether the disk is marked, and its log has no gap for that mark yet.
     pub fn has_pending_mark(&self) -> bool {
         self.has_pending_mark
+    }
+
+    /// Returns whether the disk is part of a marked restore, finished or not.
+    pub fn is_restored(&self) -> bool {
+        self.has_pending_mark || self.has_marked_gap
     }
 
     /// Gives the disk to `incarnation`, atomically and durably, and asks for a new history above

@@ -27,8 +27,6 @@ const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;
 
 const DATABASE_MISMATCH: &str = "message is for database";
 const INCARNATION_MISMATCH: &str = "the node belongs to another restored copy of the database";
-const ADDRESS_MISMATCH: &str = "the node may belong to another copy of the database: the caller's \
-    cluster file has no incarnation, and most of its log nodes have not confirmed the addresses ";
 
 /// The gRPC header that asks a follower to forward a status or write stream to the leader.
 /// Its value is 1 for a write stream, and otherwise 0.
@@ -76,17 +74,6 @@ pub fn check_incarnation(caller: Incarnation, node: Incarnation) -> Result<()> {
 /// Returns whether `error` is the [`Error::Invalid`] of [`check_incarnation`].
 pub fn is_incarnation_mismatch(error: &Error) -> bool {
     matches!(error, Error::Invalid(reason) if reason.starts_with(INCARNATION_MISMATCH))
-}
-
-/// Returns the refusal of a caller that has no incarnation, and other log addresses than `addresses`.
-pub fn describe_address_mismatch(addresses: &[String]) -> Error {
-    Error::Unavailable(format!("{ADDRESS_MISMATCH}{}", addresses.join(" ")))
-}
-
-/// Returns the addresses in `error`, if it is from [`describe_address_mismatch`].
-pub fn parse_address_mismatch(error: &Error) -> Option<Vec<String>> {
-    let Error::Unavailable(reason) = error else { return None };
-    Some(reason.strip_prefix(ADDRESS_MISMATCH)?.split(' ').map(String::from).collect())
 }
 
 fn compute_fragment_checksum(header: &[u8], chunk: &[u8]) -> u32 {

@@ -141,17 +141,7 @@ impl Nodes {
             let reply = call.replies.wait_for_packet().await.map_err(describe_lost_stream)?;
             return Ok((Call { latency: sent_at.elapsed(), ..call }, reply));
         }
-        let Some(old_file) = &self.old_file else {
-            return self.start_call(route, request).await;
-        };
-        let index = route % self.addresses.len();
-        let addresses = self.addresses.iter().map(|address| self.transport.apply_redirect(address));
-        request.0.old_file = Some(old_file.lock().start_call(index, addresses.collect()));
-        let answer = self.start_call(route, request).await;
-        if let Err(error) = &answer {
-            old_file.lock().record_error(index, error);
-        }
-        answer
+        self.start_call(route, request).await
     }
 
     /// Sends `request` on a new call by `route`.

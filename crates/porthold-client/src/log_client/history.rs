@@ -20,12 +20,6 @@ impl Nodes {
         let part = self.decode_lineage(&update);
         let part = Box::pin(self.fetch_epochs(part, self.observation.get_seen_lsn())).await?;
         self.observation.append_epochs(&part, decode_gaps(&update.gaps), Lsn(update.end_lsn))?;
-        // A node that is behind may lack the last gap.
-        if let Some(old_file) = &self.old_file
-            && Lsn(update.end_lsn) >= self.observation.get_seen_lsn()
-        {
-            old_file.lock().record_gaps(&update.gaps);
-        }
         Ok(())
     }
 

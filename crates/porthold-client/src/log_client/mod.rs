@@ -6,7 +6,6 @@ mod holds;
 mod log_end;
 mod nodes;
 mod observation;
-mod old_file;
 mod repeated_calls;
 mod round_client;
 mod subscription;

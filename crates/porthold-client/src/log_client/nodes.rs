@@ -17,7 +17,6 @@ use super::call::Call;
 use super::holds::Holds;
 use super::log_end::VerifiedLeader;
 use super::observation::Observation;
-use super::old_file::OldFile;
 use super::repeated_calls::Matches;
 use super::round_client::RoundClient;
 use super::subscription::DemandSender;
@@ -27,8 +26,6 @@ pub(super) struct Nodes {
     pub cluster: Arc<ClusterConfig>,
     pub transport: Transport,
     pub addresses: Vec<String>,
-    /// Set if the cluster file names no incarnation.
-    pub old_file: Option<Mutex<OldFile>>,
     /// Spreads clients over the nodes.
     spread: usize,
     /// For the calls that any node answers.
@@ -87,11 +84,10 @@ impl Nodes {
         let spread = compute_checksum(prefix.as_bytes()).wrapping_add(number) as usize;
         let names = || cluster.list_nodes(Role::Log).map(|node| node.name.clone());
         let route_names = names().chain(names().map(|name| format!("through {name}")));
-        let incarnation = cluster.get_incarnation();
+        let incarnation = cluster.require_incarnation()?;
         Ok(Self {
             readers: create_failover(names(), &transport, &addresses),
             leader_routes: create_failover(route_names, &transport, &addresses),
-            old_file: cluster.incarnation.is_none().then(|| OldFile::new(addresses.len()).into()),
             cluster,
             transport,
             addresses,

@@ -96,9 +96,7 @@ impl LogService {
                 porthold_config::compare_parameters(&parameters, &expected, "the log service")?;
             }
             incarnation = request.incarnation.or(incarnation);
-            if let Err(error) = (shared.check_incarnation(incarnation.unwrap_or_default()))
-                .and_then(|()| shared.check_old_file(request.old_file.as_ref()))
-            {
+            if let Err(error) = shared.check_incarnation(incarnation.unwrap_or_default()) {
                 // The observation can only raise the end of the gap, whichever log it is from.
                 if shared.has_pending_mark() {
                     shared.record_observation(request.observation, is_trusted);

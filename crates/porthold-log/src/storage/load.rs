@@ -54,8 +54,11 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
     // A log that ends at the synced position has at worst a torn tail or an old disk's. One that
     // ends before it has lost data, which counts against the failure budget. So may one that ends at
     // a read error, since the marker can lag or be unreadable too.
-    let marked_position = read_synced_marker(&directory)?.unwrap_or_default();
-    if table.get_cursor() < marked_position.max(Position(manifest.synced_position))
+    let marker = read_synced_marker(&directory)?;
+    let is_copy = is_manifest_copied(&directory, &manifest);
+    // Every process that sets `start_id` has written the marker first, so this copy is unfinished.
+    if (is_copy && marker.is_none() && manifest.start_id != 0)
+        || table.get_cursor() < marker.unwrap_or_default().max(Position(manifest.synced_position))
         || unreadable_segment >= Some(table.get_cursor().get_segment())
     {
         let (segment, offset) = (table.get_cursor().get_segment(), table.get_cursor().get_offset());
@@ -72,7 +75,7 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
     // Recovery makes the loaded frames durable before it writes this manifest.
     manifest.synced_position = table.get_cursor().0;
     table.mark_synced(table.get_cursor(), 0);
-    let is_copy = is_manifest_copied(&directory, &manifest).into();
+    let is_copy = is_copy.into();
     let manifest = ManifestFile::new(directory.clone(), manifest);
     let (restart_record, table) = (RestartRecord::default(), RwLock::new(table));
     Ok(Storage { directory, is_copy, loaded_end, manifest, restart_record, table })
@@ -95,6 +98,12 @@ impl Storage {
         let Some(manifest) = read_manifest(&self.directory)?.filter(is_intact) else {
             return Ok(None);
         };
+        // A copy into this directory may not have reached the marker yet, or replaced an older one.
+        let is_copy = is_manifest_copied(&self.directory, &manifest);
+        let min_position = Position(if is_copy { manifest.synced_position } else { 0 });
+        if manifest.start_id != 0 && read_synced_marker(&self.directory)? < Some(min_position) {
+            return Ok(None);
+        }
         let loaded = load_storage(self.directory.clone(), manifest)?;
         Ok(is_intact(&loaded.manifest.get_contents()).then_some(loaded))
     }

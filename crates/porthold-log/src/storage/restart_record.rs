@@ -118,6 +118,11 @@ impl RestartRecord {
         self.state.lock().contents.highest_lsn
     }
 
+    /// Returns the incarnation that last finished recovery in this directory, or 0 if that is unknown.
+    pub fn get_served_incarnation(&self) -> u64 {
+        self.state.lock().contents.served_incarnation
+    }
+
     /// Returns the last start id of each other node, by Raft id.
     pub fn list_peer_start_ids(&self) -> HashMap<u64, u64> {
         self.state.lock().contents.peer_start_ids.clone()
@@ -168,6 +173,7 @@ impl RestartRecord {
     ) -> Result<()> {
         self.update(|State { contents, .. }| {
             contents.highest_lsn = contents.highest_lsn.max(end_lsn);
+            contents.served_incarnation = manifest.incarnation;
             (contents.disk_start_id, contents.term) = (manifest.start_id, manifest.term);
             // An installed snapshot moves the start past the last frame.
             contents.synced_position = end.0.max(manifest.start_position);

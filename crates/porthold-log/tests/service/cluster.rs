@@ -24,6 +24,8 @@ use tokio::time::{Instant, sleep};
 use tracing_subscriber::EnvFilter;
 
 pub const NODE_COUNT: usize = 3;
+/// Not 0, so that tests can mark disks within it, as when marked disks are copied again.
+pub const INITIAL_INCARNATION: porthold_core::Incarnation = porthold_core::Incarnation(1 << 48);
 /// The source index of every client's connections.
 pub const CLIENT: usize = NODE_COUNT;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -183,6 +185,7 @@ impl TestCluster {
             .ok();
         let spec = ClusterSpec { shard_count: 1, copy_count: 2, ..ClusterSpec::default() };
         let mut config = spec.build_placeholder_config(DatabaseId(rand::random())).unwrap();
+        config.incarnation = Some(INITIAL_INCARNATION);
         // `create_config` replaces the addresses of the log nodes, and no other is ever used.
         config.nodes.sort_by_key(|node| node.role != Role::Log);
         let mut cluster = Self {

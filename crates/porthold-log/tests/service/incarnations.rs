@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use porthold_core::{Error, Incarnation, LogService, Lsn};
 use tokio::time::sleep;
 
-use crate::cluster::{CLIENT, NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline};
+use crate::cluster::{
+    INITIAL_INCARNATION, NODE_COUNT, REFUSAL_PERIOD, TestCluster, create_deadline,
+};
 use crate::recovery::assert_refuses_service;
 use crate::restores::{
     check_reads, list_gaps, mark_disk, restart_with_marks, restore_damaged_disk, restore_disks,
@@ -38,7 +40,11 @@ async fn foreign_disk_is_set_aside_and_rebuilt_only_while_both_peers_run() {
         let originals = save_disks_at(&mut cluster, commits[0].1).await;
         create_incarnation(&mut cluster);
         let foreign = save_rebuilt_disk(&mut cluster, 1 << 41).await;
-        cluster.config.incarnation = Some(Incarnation::default());
+        // That copy has run on other machines.
+        for index in 0..NODE_COUNT {
+            std::fs::remove_file(cluster.locate_restart_record(index)).unwrap();
+        }
+        cluster.config.incarnation = Some(INITIAL_INCARNATION);
         restore_disks(&cluster, &originals);
         cluster.start_all().await;
         commits.extend(write_commits(&cluster, 1).await);
@@ -77,7 +83,7 @@ async fn stale_cluster_file_changes_no_disk() {
             Vec::from_iter(stale_indexes.iter().map(|&index| read_manifest_bytes(cluster, index)))
         };
         let expected = read_manifests(&cluster);
-        cluster.config.incarnation = Some(Incarnation::default());
+        cluster.config.incarnation = Some(INITIAL_INCARNATION);
         for &index in &stale_indexes {
             cluster.start_node(index).await;
         }
@@ -109,16 +115,18 @@ async fn restore_waits_for_the_mark_of_a_disk_of_the_earlier_incarnation() {
 }
 
 #[tokio::test]
-async fn client_without_an_incarnation_uses_proxies_once_two_nodes_agree() {
-    let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
-    let (_, end_lsn) = write_commits(&cluster, 1).await[0];
-    cluster.config.incarnation = None;
-    for index in 0..NODE_COUNT {
-        cluster.misdirect_link(CLIENT, index, index);
-    }
-    cluster.stop_node(0).await;
-    let status = cluster.connect("reader").read_status(create_deadline()).await;
-    assert_eq!(status.unwrap().end_lsn, end_lsn);
+async fn restore_without_an_incarnation_waits_until_it_is_converted() {
+    let mut cluster =
+        TestCluster::start_with(|it| it.config.incarnation = Some(Incarnation::default())).await;
+    let commits = write_commits(&cluster, 1).await;
+    save_disks_at(&mut cluster, commits[0].1).await;
+    (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 40));
+    cluster.start_all().await;
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+
+    create_incarnation(&mut cluster);
+    restart_with_marks(&mut cluster, 1 << 41).await;
+    check_reads(&cluster.connect("reader"), &commits).await;
 }
 
 #[tokio::test]

@@ -98,6 +98,7 @@ async fn two_streams_of_one_writer_append_each_record_once() {
             (
                 LogRequest {
                     method: LogMethod::Write.into(),
+                    incarnation: Some(cluster.config.get_incarnation().0),
                     claim,
                     after_lsn: start_lsn,
                     ..LogRequest::default()

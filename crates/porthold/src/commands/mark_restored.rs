@@ -1,15 +1,15 @@
 //! `porthold new-incarnation` and `porthold mark-restored`: the two steps of a restore.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::fs::{MetadataExt, chown, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use porthold_cluster::{Error, StoppedDirectory, write_file};
-use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, RestoreLsns};
+use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, RestoreLsns, Role};
 use porthold_core::{Incarnation, Lsn, MAX_ABOVE_LSN, choose_above_lsn};
 use porthold_log::RestoredDisk;
-use toml_edit::{DocumentMut, InlineTable, value};
+use toml_edit::{DocumentMut, InlineTable, Item, value};
 
 use super::output::print_line;
 use crate::process::refuse;
@@ -43,7 +43,7 @@ pub struct MarkRestoredArguments {
 pub fn run_new_incarnation(arguments: NewIncarnationArguments) -> Result<()> {
     let (directory, disk) = open_disk(&arguments.directory)?;
     let cluster_file = locate_cluster_file(arguments.cluster, &arguments.directory);
-    let cluster = ClusterConfig::load(&cluster_file)?;
+    let cluster = ClusterConfig::load_unconverted(&cluster_file)?;
     check_database(&directory, &cluster)?;
     let incarnation =
         cluster.get_incarnation().create_successor(disk.get_incarnation(), rand::random())?;
@@ -51,7 +51,7 @@ pub fn run_new_incarnation(arguments: NewIncarnationArguments) -> Result<()> {
     directory.sync_files()?;
     write_incarnation(&cluster_file, incarnation, lsns, &directory.node_name)
         .with_context(|| format!("cannot change {}", cluster_file.display()))?;
-    mark_disk(disk, incarnation, lsns)?;
+    mark_disk(&directory, disk, incarnation, lsns)?;
     print_line(format_args!(
         "{} now has incarnation {incarnation}. Copy it to every machine, and then run \
          `porthold mark-restored` for each log node",
@@ -77,7 +77,7 @@ pub fn run_mark_restored(arguments: MarkRestoredArguments) -> Result<()> {
     }
     for (directory, disk) in disks {
         let end_lsn = disk.get_end_lsn();
-        mark_disk(disk, cluster.get_incarnation(), lsns)?;
+        mark_disk(&directory, disk, cluster.get_incarnation(), lsns)?;
         print_line(format_args!("Marked {}, which ends at LSN {end_lsn}", directory.node_name));
     }
     print_line(format_args!(
@@ -88,11 +88,40 @@ pub fn run_mark_restored(arguments: MarkRestoredArguments) -> Result<()> {
     Ok(())
 }
 
-fn mark_disk(disk: RestoredDisk, incarnation: Incarnation, lsns: RestoreLsns) -> Result<()> {
+/// Gives the stopped local cluster in `directory`, whose file names no incarnation, one of its own.
+pub fn convert_local_cluster(directory: &Path, cluster: &ClusterConfig) -> Result<()> {
+    let paths =
+        Vec::from_iter(cluster.list_nodes(Role::Log).map(|node| directory.join(&node.name)));
+    // One restored disk alone may be from a copy. The log nodes then wait, and say what to do.
+    if paths.iter().all(|path| open_disk(path).is_ok_and(|(_, disk)| disk.is_restored())) {
+        let directory = paths[0].clone();
+        run_new_incarnation(NewIncarnationArguments { directory, cluster: None, above: None })?;
+        return run_mark_restored(MarkRestoredArguments { directories: paths, cluster: None });
+    }
+    let incarnation = Incarnation::default().to_string();
+    edit_cluster_file(&directory.join(CLUSTER_FILE_NAME), [("incarnation", value(incarnation))])
+}
+
+fn mark_disk(
+    directory: &StoppedDirectory,
+    disk: RestoredDisk,
+    incarnation: Incarnation,
+    lsns: RestoreLsns,
+) -> Result<()> {
     if lsns.min == lsns.max {
         disk.write_mark(incarnation, lsns.min)?;
     } else {
         disk.write_randomized_mark(incarnation, lsns.min)?;
+    }
+    // The node may run as another user than this command, and must read the replaced files.
+    let owner = directory.role_path.metadata()?;
+    for entry in fs::read_dir(&directory.role_path)? {
+        let entry = entry?;
+        if entry.metadata()?.uid() != owner.uid() {
+            lchown(entry.path(), Some(owner.uid()), Some(owner.gid())).with_context(|| {
+                format!("cannot change the owner of {}", entry.path().display())
+            })?;
+        }
     }
     Ok(())
 }
@@ -175,20 +204,32 @@ fn choose_restore_lsns(
     Ok(RestoreLsns { min, max })
 }
 
-/// Replaces the three keys atomically and durably. The file keeps its comments, owner and mode.
 fn write_incarnation(
     path: &Path,
     incarnation: Incarnation,
     lsns: RestoreLsns,
     node_name: &str,
 ) -> Result<()> {
+    let bounds = [("min", i64::try_from(lsns.min.0)?), ("max", i64::try_from(lsns.max.0)?)];
+    let entries = [
+        ("incarnation", value(incarnation.to_string())),
+        ("restore_lsns", value(InlineTable::from_iter(bounds))),
+        ("restore_node", value(node_name)),
+    ];
+    edit_cluster_file(path, entries)
+}
+
+/// Sets `entries` atomically and durably. The file keeps its comments, owner and mode.
+fn edit_cluster_file<'a>(
+    path: &Path,
+    entries: impl IntoIterator<Item = (&'a str, Item)>,
+) -> Result<()> {
     let path = fs::canonicalize(path)?;
     let metadata = path.metadata()?;
     let mut document: DocumentMut = fs::read_to_string(&path)?.parse()?;
-    let bounds = [("min", i64::try_from(lsns.min.0)?), ("max", i64::try_from(lsns.max.0)?)];
-    document["incarnation"] = value(incarnation.to_string());
-    document["restore_lsns"] = value(InlineTable::from_iter(bounds));
-    document["restore_node"] = value(node_name);
+    for (key, item) in entries {
+        document[key] = item;
+    }
     write_file(&path, document.to_string().as_bytes(), true)?;
     fs::set_permissions(&path, metadata.permissions())?;
     Ok(chown(&path, Some(metadata.uid()), Some(metadata.gid()))?)

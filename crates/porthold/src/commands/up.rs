@@ -11,6 +11,7 @@ use porthold_cache::CacheConfig;
 use porthold_cluster::{Cluster, NodeReport, ProcessState, StartOptions};
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig, Role, Settings, split_address};
 
+use super::mark_restored::convert_local_cluster;
 use super::output::print_line;
 use super::status::format_reports;
 use crate::arguments::{Directory, SpecArguments};
@@ -108,6 +109,10 @@ async fn report_slow_start(cluster: &Cluster) -> Infallible {
 async fn reopen_cluster(directory: &Path, options: &SpecArguments) -> Result<Cluster> {
     let mut cluster = Cluster::open_local(directory)?;
     cluster.require_stopped().await?;
+    if cluster.config().incarnation.is_none() {
+        convert_local_cluster(directory, &cluster.config())?;
+        cluster = Cluster::open_local(directory)?;
+    }
     let mut config = ClusterConfig::clone(&cluster.config());
     let copy_count = config.nodes.iter().filter(|node| node.shard == Some(0)).count() as u64;
     for (option, requested, stored) in [

@@ -181,6 +181,16 @@ fn opens_a_database_that_was_restored_from_old_disks() {
 }
 
 #[test]
+fn only_a_restored_database_of_version_4_gets_a_new_incarnation() {
+    for (name, is_restored) in [("crashed", false), ("restored", true), ("marked", true)] {
+        let (workspace, _) = extract_archive(&format!("version-4/{name}.tar.xz"));
+        workspace.run("up --detach");
+        let cluster = ClusterHandle::load(workspace.locate("porthold-data")).unwrap();
+        assert_eq!(cluster.cluster().get_incarnation().0 != 0, is_restored, "{name}");
+    }
+}
+
+#[test]
 fn opens_disks_that_were_marked_as_restored_and_not_started() {
     assert_opens_database("version-4/marked.tar.xz");
     assert_opens_database("version-5/marked.tar.xz");
@@ -314,7 +324,16 @@ fn runs_the_cluster_files_that_init_wrote() {
         let cluster_file = workspace.locate("cluster.toml");
         copy_cluster_file(&locate_fixture(name), &cluster_file);
         let text = fs::read_to_string(&cluster_file).unwrap();
-        fs::write(&cluster_file, format!("{first_line}\n{text}")).unwrap();
+        let mut text = format!("{first_line}\n{text}");
+        if !name.starts_with("version-5") {
+            fs::write(&cluster_file, &text).unwrap();
+            let advice = "add `incarnation = \"0\"` as the first line";
+            workspace.assert_refused("node --cluster cluster.toml primary --create", advice);
+            let error = ClusterHandle::load(&cluster_file).unwrap_err();
+            assert!(error.to_string().contains(advice), "{error}");
+            text.insert_str(0, "incarnation = \"0\"\n");
+        }
+        fs::write(&cluster_file, text).unwrap();
         workspace.run("credentials");
         let cluster = Cluster::attach(&cluster_file).unwrap();
         let config = cluster.config();

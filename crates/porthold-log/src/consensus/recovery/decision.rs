@@ -8,7 +8,9 @@
 //! 3. With every peer, at most one disk may be lost. Without one, the restart record must show that
 //!    this disk is current.
 //! 4. A pending restore needs a mark on every disk.
-//! 5. If a majority has restarted, the most up-to-date log must reach every observation.
+//! 5. Without one, a log that has stopped must not return to an incarnation that a restore replaced.
+//! 6. If a majority has restarted, the most up-to-date log must reach every observation.
+//! 7. A log that was restored needs an incarnation other than 0.
 
 use std::collections::BTreeMap;
 
@@ -105,7 +107,11 @@ fn check_rules(input: &RecoveryInput) -> Result<Decision, Refusal> {
     if restore_gap.is_none() {
         restore_gap = best.marked_gaps.last().cloned();
         check_restore_joined(own, restore_gap.as_ref())?;
+        check_incarnation_current(input, &nodes)?;
         check_observations(input, &nodes)?;
+    }
+    if restore_gap.is_some() && input.cluster.get_incarnation() == Incarnation::default() {
+        return Err(Refusal::RestoreWithoutIncarnation);
     }
     let term = nodes.iter().map(|node| node.summary.term).fold(0, u64::max);
     let peers = Vec::from_iter(peers.into_iter().map(|peer| peer.summary));
@@ -262,6 +268,26 @@ fn check_restore_joined(own: &LogSummary, gap: Option<&LogGap>) -> Result<(), Re
         }
         _ => Ok(()),
     }
+}
+
+/// Fails if the directory of one of `nodes` has served a restore that the cluster file lacks. Clients
+/// may hold its LSNs, which this log would issue again.
+fn check_incarnation_current(
+    input: &RecoveryInput,
+    nodes: &[&NamedSummary],
+) -> Result<(), Refusal> {
+    // No node runs through a restore, so a running peer shows that the restore was of a copy.
+    if nodes.iter().any(|node| !node.summary.is_recovering) {
+        return Ok(());
+    }
+    let file = input.cluster.get_incarnation();
+    for node in nodes {
+        let served = Incarnation(node.summary.served_incarnation);
+        if served.is_foreign_to(file) {
+            return Err(Refusal::RevertedRestore { node: node.name.into(), served, file });
+        }
+    }
+    Ok(())
 }
 
 /// Returns the highest LSN that `nodes` know to be committed, if the most up-to-date log ends before it.

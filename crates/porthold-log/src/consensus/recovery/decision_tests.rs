@@ -273,7 +273,6 @@ fn create_restored_summary(node_id: u64, restore_id: u64, is_recovering: bool) -
     summary
 }
 
-/// Every restore before 0.5.0 is of incarnation 0, so only its marks identify it.
 #[test]
 fn compares_the_marks_of_restores_within_one_incarnation() {
     let cluster = create_cluster();

@@ -1,7 +1,6 @@
 //! Compares the marked restores of disks, and plans the gap of a pending one (invariant 15).
 //!
-//! Disks of one incarnation can still have different restores: those of releases before 0.5.0 are all
-//! of incarnation 0, and marked disks can be copied again.
+//! Disks of one incarnation can still have different restores, since marked disks can be copied again.
 
 use std::cmp::Reverse;
 use std::collections::HashSet;

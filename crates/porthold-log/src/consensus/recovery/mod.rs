@@ -84,6 +84,7 @@ pub(crate) fn summarize_log(shared: &Shared) -> Result<LogSummary> {
         node_id: shared.id,
         incarnation: shared.cluster.get_incarnation().0,
         foreign_incarnation,
+        served_incarnation: record.get_served_incarnation(),
         start_id,
         peer_start_ids,
         retention_samples,

@@ -19,6 +19,14 @@ pub(super) enum Refusal {
         disk: Incarnation,
         file: Incarnation,
     },
+    /// The directory of `node` has `served` a restore that the cluster `file` lacks.
+    RevertedRestore {
+        node: String,
+        served: Incarnation,
+        file: Incarnation,
+    },
+    /// A release before 0.5.0 has marked the log as restored, so it shares its original's identity.
+    RestoreWithoutIncarnation,
     /// This node's disk has a restore that the others lack.
     AbandonedRestore,
     /// A peer is missing because of `absence`, and is needed because of `reason`.
@@ -58,6 +66,19 @@ impl fmt::Display for Refusal {
                 "this disk has incarnation={disk}, and the cluster file has {file}. If that file is \
                  stale, replace it. If the disk is part of a restore, run `porthold mark-restored` \
                  on it. Otherwise the node rebuilds its disk once both other log nodes are running"
+            ),
+            Self::RevertedRestore { node, served, file } => write!(
+                formatter,
+                "{node} has served the restore with incarnation={served}, and the cluster file has \
+                 incarnation={file}, which would issue its LSNs again. Put that restore's disks and \
+                 cluster file back. To give up its commits instead, run `porthold new-incarnation` \
+                 and `porthold mark-restored` on these disks, with that restore's cluster file"
+            ),
+            Self::RestoreWithoutIncarnation => formatter.write_str(
+                "a release before 0.5.0 restored this log, so it has incarnation=0 like its original. \
+                 Stop every node, and run `porthold new-incarnation` and `porthold mark-restored`, \
+                 which keep its data. If only one disk is from a restored copy, delete that disk's \
+                 directory instead",
             ),
             Self::AbandonedRestore => formatter.write_str(
                 "this disk is from a restore in which the other log nodes took no part. If theirs is \

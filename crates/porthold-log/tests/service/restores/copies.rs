@@ -28,36 +28,21 @@ async fn copy_cluster(original: &mut TestCluster) -> TestCluster {
     copy
 }
 
-/// Gives the client and every node one cluster file from before 0.5.0.
-fn remove_incarnation(cluster: &mut TestCluster) {
-    cluster.config.incarnation = None;
-    cluster.share_addresses();
-}
-
-/// Returns a stopped cluster with one commit, and its unmarked copy. The copy has a new incarnation,
-/// or else both have a cluster file from before 0.5.0.
+/// Returns a stopped cluster with one commit, and its unmarked copy. The copy has a new incarnation
+/// if `has_incarnation` is set, and otherwise that of its original.
 async fn create_original_and_copy(has_incarnation: bool) -> (TestCluster, TestCluster) {
     let mut original = TestCluster::start().await;
     write_commits(&original, 1).await;
     let mut copy = copy_cluster(&mut original).await;
     if has_incarnation {
         create_incarnation(&mut copy);
-    } else {
-        remove_incarnation(&mut original);
-        remove_incarnation(&mut copy);
     }
     (original, copy)
 }
 
 #[tokio::test]
 async fn marked_copy_at_the_address_of_a_stopped_node_counts_as_down() {
-    for has_incarnation in [true, false] {
-        check_copy_counts_as_down(has_incarnation).await;
-    }
-}
-
-async fn check_copy_counts_as_down(has_incarnation: bool) {
-    let (mut original, mut copy) = create_original_and_copy(has_incarnation).await;
+    let (mut original, mut copy) = create_original_and_copy(true).await;
     restart_with_marks(&mut copy, 1 << 45).await;
     assert_eq!(list_gaps(&copy).await.len(), 1);
     original.start_all().await;
@@ -87,11 +72,13 @@ async fn node_at_the_address_of_a_marked_copy_refuses_its_raft_messages() {
     let (database, address) = (cluster.config.database, &cluster.create_config(1).nodes[0].address);
     let mut stub = LogPeerClient::new(Transport::default().connect(address).unwrap());
     let kind = raft::eraftpb::MessageType::MsgHeartbeat as i32;
-    let heartbeat = RaftMessage { kind, from: 2, to: 1, term: 1 << 32, ..RaftMessage::default() };
+    let incarnation = cluster.config.get_incarnation().0;
+    let heartbeat =
+        RaftMessage { kind, incarnation, from: 2, to: 1, term: 1 << 32, ..RaftMessage::default() };
     let restore = Some(LogRestore { mark_ids: vec![1, 2, 3], epoch_id: 0 });
     for (message, expected) in [
         (RaftMessage { restore, ..heartbeat.clone() }, "took no part in the restore"),
-        (RaftMessage { incarnation: 1 << 48, ..heartbeat }, "it has incarnation=0"),
+        (RaftMessage { incarnation: 2 << 48, ..heartbeat }, "it has incarnation=1-"),
     ] {
         let (sender, receiver) = tokio::sync::mpsc::channel(1);
         sender.try_send((message, bytes::Bytes::new())).unwrap();
@@ -109,13 +96,7 @@ async fn node_at_the_address_of_a_marked_copy_refuses_its_raft_messages() {
 
 #[tokio::test]
 async fn client_of_a_stopped_copy_neither_uses_nor_fails_the_original_at_one_of_its_addresses() {
-    for has_incarnation in [true, false] {
-        check_client_of_stopped_copy(has_incarnation).await;
-    }
-}
-
-async fn check_client_of_stopped_copy(has_incarnation: bool) {
-    let (mut original, mut copy) = create_original_and_copy(has_incarnation).await;
+    let (mut original, mut copy) = create_original_and_copy(true).await;
     restart_with_marks(&mut copy, 1 << 45).await;
     let (config, transport) = (Arc::new(copy.create_config(CLIENT)), Transport::default());
     let connect = || LogClient::new(config.clone(), transport.clone(), "reader").unwrap();
@@ -165,7 +146,7 @@ async fn check_clusters_stay_apart(mut original: TestCluster, mut copy: TestClus
     let end_lsn = original.get_status(0).lsn;
     copy.stop_all().await;
     copy.reassign_address(0, &original);
-    if copy.config.incarnation.is_some() && copy.config.incarnation == original.config.incarnation {
+    if copy.config.incarnation == original.config.incarnation {
         // Only log nodes distinguish a copy that has skipped `new-incarnation`.
         copy.misdirect_link(CLIENT, 0, 0);
     }
@@ -209,16 +190,10 @@ async fn recovering_copy_ignores_a_node_of_its_original() {
 
 #[tokio::test]
 async fn two_copies_of_marked_disks_stay_apart() {
-    for has_incarnation in [true, false] {
-        let mut original = TestCluster::start().await;
-        write_commits(&original, 1).await;
-        original.stop_all().await;
-        (0..NODE_COUNT).for_each(|index| mark_disk(&original, index, 1 << 45));
-        let mut copy = copy_cluster(&mut original).await;
-        if !has_incarnation {
-            remove_incarnation(&mut original);
-            remove_incarnation(&mut copy);
-        }
-        check_clusters_stay_apart(original, copy).await;
-    }
+    let mut original = TestCluster::start().await;
+    write_commits(&original, 1).await;
+    original.stop_all().await;
+    (0..NODE_COUNT).for_each(|index| mark_disk(&original, index, 1 << 45));
+    let copy = copy_cluster(&mut original).await;
+    check_clusters_stay_apart(original, copy).await;
 }

@@ -1,6 +1,6 @@
 //! Marked restores, and the gaps that they leave (invariant 15).
 //!
-//! Unless a test creates an incarnation, its marks are of incarnation 0, as those of 0.4.0 were.
+//! Unless a test creates an incarnation, its marks are within one, as on marked disks that are copied.
 
 mod copies;
 mod damaged_disks;
