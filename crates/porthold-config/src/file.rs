@@ -25,6 +25,11 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str, path: &Path) -> Result<T> {
         let hint = line.chars().find(is_invisible).map_or(String::new(), |character| {
             format!("; the line has the invisible character U+{:04X}", u32::from(character))
         });
+        // A terminal would print the text after a carriage return over the start of the message.
+        let (line, hint) = match line.split_once('\r') {
+            Some((start, _)) => (start, "; a carriage return must precede a line feed".to_owned()),
+            None => (line, hint),
+        };
         let line = line.trim();
         Error::Invalid(format!(
             "{}:{}: {} (in `{line}`){hint}",

@@ -56,6 +56,13 @@ fn accepts_files_as_editors_save_them() {
 }
 
 #[test]
+fn names_a_lone_carriage_return_without_printing_it() {
+    let error = parse_settings("# Sizes\rcache_size = \"48GB\"\r").unwrap_err().to_string();
+    assert!(error.contains("a carriage return must precede a line feed"), "{error:?}");
+    assert!(!error.contains('\r'), "{error:?}");
+}
+
+#[test]
 fn accepts_only_units_with_one_meaning() {
     for (text, seconds) in
         [("5m", 300), ("5 min", 300), ("1h 30m", 5400), ("1month", 2_630_016), ("0", 0)]
