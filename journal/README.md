@@ -7,7 +7,7 @@ An entry describes the code on the day when it was written, so it may name tests
 | Directory | Entries |
 |---|---|
 | [`design`](design) | One for each design decision. They are indexed below |
-| [`bugs`](bugs) | One for each bug, by area: [backups](bugs/backups), [cache](bugs/cache), [clients](bugs/clients), [commit ids](bugs/commit-ids), [compute](bugs/compute), [log service](bugs/log-service), [operations](bugs/operations), [page service](bugs/page-service), [restores](bugs/restores), [SQLite](bugs/sqlite) and [tests](bugs/tests) |
+| [`bugs`](bugs) | One for each bug, by area: [backups](bugs/backups), [cache](bugs/cache), [clients](bugs/clients), [commit ids](bugs/commit-ids), [compute](bugs/compute), [log service](bugs/log-service), [operations](bugs/operations), [page service](bugs/page-service), [Python](bugs/python), [restores](bugs/restores), [SQLite](bugs/sqlite) and [tests](bugs/tests) |
 | [`leads`](leads) | What each round of independent testing covered, and what it suspected but did not show |
 
 A script of `tests/bugs/manual` that an entry names may be only in Git: `c3c68338` deleted those whose bug has another test.
@@ -77,6 +77,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [port-batches](design/port-batches.md): Connections are served in batches.
 - [load-balancers](design/load-balancers.md): A former primary closes a pool's connections, and no unused ring is created.
 - [python-wheel](design/python-wheel.md): How the wheel is built and loaded, and how Django carries session tokens.
+- [python-transactions-and-sessions](design/python-transactions-and-sessions.md): One guard for every call of a connection, and a cookie for each token.
 - [attached-readers](design/attached-readers.md): How a process that reads a node's cache asks that node for the rest.
 - [write-lock](design/write-lock.md): A lock in the primary that passes on before a commit is durable, and what a hand-over costs.
 - [attached-memory](design/attached-memory.md): What such a process maps, and how it survives the node's restart.

@@ -91,6 +91,17 @@ class ConnectTest(unittest.TestCase):
             with self.assertRaisesRegex(sqlite3.OperationalError, "cannot read cluster="):
                 porthold.connect(NAME, path)
 
+    def test_reads_a_cluster_file_as_editors_save_it(self):
+        text = (self.cluster.directory / "cluster.toml").read_text()
+        path = self.cluster.directory / "edited.toml"
+        path.write_text("\ufeff" + text, encoding="utf-8", newline="\r\n")
+        with contextlib.closing(porthold.connect(NAME, path)) as connection:
+            self.assertEqual(query_balance(connection), 100)
+        path.write_text(text, newline="\r")
+        with self.assertRaisesRegex(sqlite3.OperationalError, "carriage return") as raised:
+            porthold.connect(NAME, path)
+        self.assertNotIn("\r", str(raised.exception))
+
     def test_skips_the_nodes_of_other_machines(self):
         text = (self.cluster.directory / "cluster.toml").read_text()
         path = Path(self.enterContext(tempfile.TemporaryDirectory()), "cluster.toml")
@@ -107,7 +118,7 @@ class ConnectTest(unittest.TestCase):
             path.write_text("[[node]]".join([header, *tables]))
 
         move_nodes("primary")
-        self.assertIn("&node=replica-0&", porthold._uri.create_uri(NAME, path))
+        self.assertEqual(porthold._cluster_file.select_node(path, None).node, "replica-0")
         move_nodes("primary", "replica-0")
         with self.assertRaisesRegex(sqlite3.OperationalError, "no compute node"):
             porthold.connect(NAME, path)
@@ -155,27 +166,19 @@ class ConnectTest(unittest.TestCase):
             with self.cluster.pause_log():
                 self.assertRaisesRegex(sqlite3.OperationalError, "porthold: UNKNOWN", commit)
 
-    def test_results_of_a_write_wait_until_its_base_is_durable(self):
-        for get_result in [
-            lambda cursor: cursor.rowcount,
-            lambda cursor: cursor.lastrowid,
-            lambda cursor: cursor.connection.total_changes,
-            lambda cursor: cursor.execute("DELETE FROM accounts WHERE balance < 0"),
-        ]:
-            holder = self.connect(check_same_thread=False)
-            connection = self.connect(timeout=3, check_same_thread=False)
-            holder.execute(DEPOSIT)
-            with ThreadPoolExecutor() as pool:
-                write = pool.submit(connection.execute, DEPOSIT)
-                wait_until(lambda: self.cluster.get_metric("primary", "write_lock_waiters") == 1)
-                with self.cluster.pause_log():
-                    commit = pool.submit(holder.commit)
-                    cursor = write.result()
-                    with self.assertRaisesRegex(sqlite3.OperationalError, "not become durable"):
-                        get_result(cursor)
-                commit.result()
-            connection.rollback()
-        self.assertEqual(query_balance(self.connection), 104)
+    def test_write_gives_no_result_until_its_base_is_durable(self):
+        holder = self.connect(check_same_thread=False)
+        connection = self.connect(timeout=3, check_same_thread=False)
+        holder.execute(DEPOSIT)
+        with ThreadPoolExecutor() as pool:
+            write = pool.submit(connection.execute, DEPOSIT)
+            wait_until(lambda: self.cluster.get_metric("primary", "write_lock_waiters") == 1)
+            with self.cluster.pause_log():
+                commit = pool.submit(holder.commit)
+                self.assertRaisesRegex(sqlite3.OperationalError, "not become durable", write.result)
+            commit.result()
+        connection.rollback()
+        self.assertEqual(query_balance(self.connection), 101)
 
     def test_results_of_a_write_are_those_of_a_local_file(self):
         connection = self.connect()

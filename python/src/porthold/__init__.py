@@ -4,7 +4,8 @@
 The Django engine is `porthold.django`.
 """
 
-from ._connection import Connection, Cursor
+from ._connection import Connection
+from ._cursor import Cursor
 from ._extension import EXTENSION_PATH, load_extension
 from ._uri import connect
 

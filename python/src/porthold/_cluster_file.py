@@ -34,10 +34,39 @@ class ClusterFile(NamedTuple):
         return (self.database_id, self.incarnation) == (other.database_id, other.incarnation)
 
 
+class NodeSelection(NamedTuple):
+    """The compute node that a connection uses."""
+
+    cluster_file: ClusterFile
+    node: str
+    # Whether the caller named no node.
+    is_default: bool
+
+    def is_obsolete(self) -> bool:
+        """Returns whether the cluster was restored, or another node can replace a stopped default."""
+        try:
+            cluster_file = read_cluster_file(self.cluster_file.path)
+            if not cluster_file.has_same_identity(self.cluster_file):
+                return True
+            if not self.is_default:
+                return False
+            running_nodes = cluster_file.list_running_nodes()
+        except sqlite3.OperationalError:
+            # A new connection would fail with this error, and the open one may still work.
+            return False
+        return bool(running_nodes) and self.node not in running_nodes
+
+
 class _LocalNode(NamedTuple):
     name: str
     family: socket.AddressFamily
     address: tuple[Any, ...]
+
+
+def select_node(cluster: str | os.PathLike[str], node: str | None) -> NodeSelection:
+    cluster_file = read_cluster_file(cluster)
+    name = cluster_file.find_local_node() if node is None else node
+    return NodeSelection(cluster_file, name, is_default=node is None)
 
 
 def read_cluster_file(cluster: str | os.PathLike[str]) -> ClusterFile:
@@ -45,7 +74,7 @@ def read_cluster_file(cluster: str | os.PathLike[str]) -> ClusterFile:
     path = Path(cluster).absolute()
     try:
         path = path / _FILE_NAME if path.is_dir() else path
-        return _parse_file(path, path.read_text("utf-8"))
+        return _parse_file(path, path.read_text("utf-8-sig"))
     except (OSError, ValueError, LookupError, TypeError) as error:
         message = f"porthold: cannot read cluster={str(path)!r}: {error!r}"
         raise sqlite3.OperationalError(message) from error
@@ -68,7 +97,7 @@ def _list_local_nodes(cluster_file: ClusterFile) -> list[_LocalNode]:
             family, *_, address = socket.getaddrinfo(host.strip("[]"), port)[0]
         except socket.gaierror:
             continue
-        if _try_bind(family, address) != EADDRNOTAVAIL:
+        if _try_bind(family, address) != EADDRNOTAVAIL and _has_local_route(family, address):
             nodes.append(_LocalNode(name, family, address))
     if not nodes:
         raise sqlite3.OperationalError(
@@ -76,6 +105,19 @@ def _list_local_nodes(cluster_file: ClusterFile) -> list[_LocalNode]:
             "this machine; start a replica here, or pass its name as node"
         )
     return nodes
+
+
+def _has_local_route(family: socket.AddressFamily, address: tuple[Any, ...]) -> bool:
+    """With `ip_nonlocal_bind=1`, any address can be bound. A UDP `connect` sends no packet."""
+    try:
+        with socket.socket(family, socket.SOCK_DGRAM) as probe:
+            # IPv4 has no route from a remote source. IPv6 chooses a local destination as the source.
+            if family == socket.AF_INET:
+                probe.bind((address[0], 0))
+            probe.connect(address)
+            return bool(probe.getsockname()[0] == probe.getpeername()[0])
+    except OSError:
+        return False
 
 
 def _try_bind(family: socket.AddressFamily, address: tuple[Any, ...]) -> int | None:

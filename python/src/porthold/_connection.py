@@ -1,156 +1,60 @@
-"""Subclasses of the sqlite3 module's connection and cursor."""
+"""A subclass of the sqlite3 module's connection."""
 
-import functools
-import itertools
-import re
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator
-from typing import Any, Self
+import threading
+import weakref
+from collections.abc import Callable, Iterable
+from typing import Any, Literal, TypeVar
 
-from ._extension import add_reason, add_reasons, raise_late_write_error
+from ._cluster_file import NodeSelection
+from ._cursor import Cursor
+from ._extension import add_reason, has_storage_error_code, raise_late_write_error
+from ._statement import Kind, Statement
+from ._transaction import Transaction, create_lost_transaction_error
 
-# Literals, quoted names and comments match without a group, so their words are skipped.
-_TOKEN_PATTERN = re.compile(
-    r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)|([\w$:@]+)""", re.DOTALL
-)
-# The sqlite3 module begins a transaction before these, unless `isolation_level` is None.
-_WRITE_KEYWORDS = ("INSERT", "UPDATE", "DELETE", "REPLACE")
 # The value of `sqlite3.LEGACY_TRANSACTION_CONTROL`, the only mode before Python 3.12.
 _LEGACY_TRANSACTION_CONTROL = -1
 # SQLite puts this before the reason of any failed open, although the extension has loaded.
 _OPEN_ERROR_PREFIX = "automatic extension loading failed: "
 
+_Result = TypeVar("_Result")
 
-@functools.lru_cache(maxsize=1024)
-def _find_returning_keyword(sql: str) -> str | None:
-    """Returns the first keyword of `sql` if it is a write with a RETURNING clause."""
-    if not isinstance(sql, str) or "RETURNING" not in sql.upper():
-        return None
-    words = [word for word in _TOKEN_PATTERN.findall(sql.upper()) if word]
-    is_match = "RETURNING" in words and words[0] in (*_WRITE_KEYWORDS, "WITH")
-    return words[0] if is_match else None
+_is_in_sqlite_transaction: Callable[[sqlite3.Connection], bool]
+_is_in_sqlite_transaction = vars(sqlite3.Connection)["in_transaction"].__get__
 
 
-def _is_returning_outside_transaction(connection: sqlite3.Connection, sql: str) -> bool:
-    keyword = None if connection.in_transaction else _find_returning_keyword(sql)
-    if keyword is None:
-        return False
-    mode = getattr(connection, "autocommit", _LEGACY_TRANSACTION_CONTROL)
-    begins_implicitly = (
-        mode == _LEGACY_TRANSACTION_CONTROL and connection.isolation_level is not None
-    )
-    return not (begins_implicitly and keyword in _WRITE_KEYWORDS)
+_subclasses: dict[tuple[type, type], type] = {}
 
 
-@add_reasons
-def _wait_until_durable(connection: sqlite3.Connection) -> None:
-    """Waits for the commits that an open transaction has read, and fails if they are lost."""
-    try:
-        is_in_transaction = connection.in_transaction
-    except sqlite3.ProgrammingError:
-        # A cursor's attributes stay readable after its connection is closed.
-        return
-    if is_in_transaction:
-        # The extension makes any statement that returns rows wait.
-        sqlite3.Cursor(connection).execute("SELECT 1").close()
-
-
-class Cursor(sqlite3.Cursor):
-    """Raises errors with Porthold's reason.
-
-    Outside a transaction, a write with RETURNING has committed when `execute` returns. Inside one,
-    `rowcount` and `lastrowid` wait until the commits that they depend on are durable.
-    """
-
-    # The remaining rows of a write with RETURNING that has committed.
-    _committed_rows: Iterator[Any] | None = None
-
-    @property
-    def rowcount(self) -> int:
-        self._wait_until_durable()
-        return super().rowcount
-
-    @property
-    def lastrowid(self) -> int | None:
-        self._wait_until_durable()
-        return super().lastrowid
-
-    def execute(self, sql: str, parameters: Any = (), /) -> Self:
-        return self._run_statement(sqlite3.Cursor.execute, sql, parameters)
-
-    def executemany(self, sql: str, parameters: Iterable[Any], /) -> Self:
-        return self._run_statement(sqlite3.Cursor.executemany, sql, parameters)
-
-    @add_reasons
-    def executescript(self, script: str, /) -> sqlite3.Cursor:
-        self._committed_rows = None
-        return super().executescript(script)
-
-    def fetchone(self) -> Any:
-        return next(self, None)
-
-    @add_reasons
-    def fetchmany(self, size: int | None = None) -> list[Any]:
-        size = self.arraysize if size is None else size
-        if self._committed_rows is not None:
-            return list(itertools.islice(self._committed_rows, size))
-        return super().fetchmany(size)
-
-    @add_reasons
-    def fetchall(self) -> list[Any]:
-        if self._committed_rows is not None:
-            return list(self._committed_rows)
-        return super().fetchall()
-
-    def __next__(self) -> Any:
-        if self._committed_rows is not None:
-            return next(self._committed_rows)
-        try:
-            return sqlite3.Cursor.__next__(self)
-        except sqlite3.Error as error:
-            add_reason(error)
-            raise
-
-    def close(self) -> None:
-        self._committed_rows = None
-        super().close()
-
-    def _wait_until_durable(self) -> None:
-        _wait_until_durable(self.connection)
-
-    def _run_statement(self, method: Callable[..., Any], sql: str, parameters: Any) -> Self:
-        self._committed_rows = None
-        try:
-            if _is_returning_outside_transaction(self.connection, sql):
-                self._commit_statement(method, sql, parameters)
-            else:
-                method(self, sql, parameters)
-        except sqlite3.Error as error:
-            add_reason(error)
-            raise
-        except MemoryError:
-            raise_late_write_error()
-            raise
-        return self
-
-    def _commit_statement(self, method: Callable[..., Any], sql: str, parameters: Any) -> None:
-        """SQLite would yield the rows before its commit, whose failure the module can ignore."""
-        control_cursor = sqlite3.Cursor(self.connection)
-        control_cursor.execute("BEGIN")
-        try:
-            method(self, sql, parameters)
-            rows = super().fetchall()
-            control_cursor.execute("COMMIT")
-        finally:
-            if self.connection.in_transaction:
-                control_cursor.execute("ROLLBACK")
-        self._committed_rows = iter(rows)
+def add_base_class(factory: type, base: type) -> Any:
+    """Returns a class like `factory` that derives from `base`, which overrides a sqlite3 class."""
+    if issubclass(factory, base):
+        return factory
+    if issubclass(base, factory):
+        return base
+    if (factory, base) not in _subclasses:
+        _subclasses[factory, base] = type(factory.__name__, (factory, base), {})
+    return _subclasses[factory, base]
 
 
 class Connection(sqlite3.Connection):
-    """A connection whose errors have Porthold's reason, with the methods of a session."""
+    """A connection whose errors have Porthold's reason, with the methods of a session.
+
+    Once an error has rolled back the application's transaction, every statement fails until the
+    application ends it too. An unfinished cursor keeps its snapshot only for itself.
+    """
+
+    # Set by `porthold.connect`.
+    _node_selection: NodeSelection | None = None
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
+        # Held during each call, so that no thread's statement joins another's own transaction.
+        self._lock: Any = threading.RLock()
+        self._transaction = Transaction()
+        # Whether SQLite's transaction, if it has one, is that of `_run_in_own_transaction`.
+        self._has_own_transaction = False
+        # The cursors whose statements may be unfinished, by `id`.
+        self._cursors: dict[int, weakref.ref[Cursor]] = {}
         try:
             super().__init__(*arguments, **options)
         except sqlite3.Error as error:
@@ -158,20 +62,27 @@ class Connection(sqlite3.Connection):
             raise
 
     @property
-    def total_changes(self) -> int:
-        _wait_until_durable(self)
-        return super().total_changes
+    def in_transaction(self) -> bool:
+        """Whether the application has a transaction to end, even one that an error rolled back."""
+        with self._lock:
+            self._update_transaction()
+            return self._transaction.is_open
 
     def get_token(self) -> int:
         """Returns a session token that covers all that this connection has read or committed."""
-        return self._query_token("SELECT porthold_token()")
+        with self._lock:
+            # `porthold_token` would take the snapshot of a transaction that has none yet.
+            if self._transaction.is_empty and _is_in_sqlite_transaction(self):
+                return self._query_token("SELECT porthold_wait(0)")
+            return self._query_token("SELECT porthold_token()")
 
     def wait_for_token(self, token: int) -> None:
         """Waits until later transactions include `token`, from any connection of the cluster."""
-        self._query_token("SELECT porthold_wait(?)", token)
+        self._run_call(Statement(Kind.WAIT), self._query_token, "SELECT porthold_wait(?)", token)
 
     def cursor(self, factory: Any = Cursor) -> Any:
-        return super().cursor(factory)
+        is_class = isinstance(factory, type)
+        return super().cursor(add_base_class(factory, Cursor) if is_class else factory)
 
     def execute(self, sql: str, parameters: Any = (), /) -> Any:
         return self.cursor().execute(sql, parameters)
@@ -182,14 +93,204 @@ class Connection(sqlite3.Connection):
     def executescript(self, script: str, /) -> Any:
         return self.cursor().executescript(script)
 
-    commit = add_reasons(sqlite3.Connection.commit)
-    rollback = add_reasons(sqlite3.Connection.rollback)
-    backup = add_reasons(sqlite3.Connection.backup)
-    blobopen = add_reasons(sqlite3.Connection.blobopen)
-    serialize = add_reasons(sqlite3.Connection.serialize)
-    __exit__ = add_reasons(sqlite3.Connection.__exit__)
+    def commit(self) -> None:
+        self._commit()
+
+    def rollback(self) -> None:
+        self._rollback()
+
+    def backup(self, *arguments: Any, **options: Any) -> None:
+        self._run_method(super().backup, arguments, options)
+
+    def blobopen(self, *arguments: Any, **options: Any) -> sqlite3.Blob:
+        return self._run_method(super().blobopen, arguments, options)
+
+    def serialize(self, *arguments: Any, **options: Any) -> bytes:
+        return self._run_method(super().serialize, arguments, options)
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: Any) -> Literal[False]:
+        if error_type is not None:
+            self._rollback()
+            return False
+        try:
+            self._commit()
+        except BaseException:
+            self._rollback()
+            raise
+        return False
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if (name == "isolation_level" and value is None) or (
+            name == "autocommit" and value is True
+        ):
+            # The sqlite3 module commits.
+            self._end_transaction(Kind.COMMIT, super().__setattr__, name, value)
+        else:
+            super().__setattr__(name, value)
+
+    def _commit(self) -> None:
+        self._end_transaction(Kind.COMMIT, super().commit)
+
+    def _rollback(self) -> None:
+        self._end_transaction(Kind.ROLLBACK, super().rollback)
+
+    def _end_transaction(self, kind: Kind, function: Callable[..., None], *arguments: Any) -> None:
+        mode = getattr(self, "autocommit", _LEGACY_TRANSACTION_CONTROL)
+        if mode is True:
+            # Only a statement ends a transaction in this mode.
+            if kind is Kind.COMMIT:
+                self._check_transaction()
+            function(*arguments)
+        elif mode is False:
+            with self._lock:
+                # The next transaction begins within the call, and would keep a cursor's snapshot.
+                self._update_transaction()
+                self._buffer_cursors()
+                try:
+                    self._run_call(Statement(kind), function, *arguments)
+                finally:
+                    # After a failure, the module begins no transaction, and so commits each write.
+                    if getattr(self, "autocommit") is False and not _is_in_sqlite_transaction(self):
+                        self._run_call(Statement(Kind.BEGIN), self._execute_control, "BEGIN")
+        else:
+            self._run_call(Statement(kind), function, *arguments)
+
+    def _run_method(
+        self, method: Callable[..., _Result], arguments: tuple[Any, ...], options: dict[str, Any]
+    ) -> _Result:
+        return self._run_call(Statement(Kind.OTHER), lambda: method(*arguments, **options))
+
+    def _run_call(
+        self, statement: Statement, function: Callable[..., _Result], *arguments: Any
+    ) -> _Result:
+        """Calls `function`, which runs `statement`. Every use of the database passes through here.
+
+        A signal handler can raise between any two steps, so each call first repairs the state.
+        """
+        transaction = self._transaction
+        # A call from an SQL function or a `row_factory` is part of the running statement.
+        is_nested = self._lock._is_owned()
+        with self._lock:
+            if self._has_own_transaction and not is_nested:
+                self._end_own_transaction()
+            self._update_transaction()
+            is_end = statement.kind is Kind.ROLLBACK or transaction.is_commit(statement)
+            if transaction.is_lost:
+                self._resolve_lost_transaction(statement)
+            elif self._cursors and not (transaction.is_open or is_nested or is_end):
+                self._buffer_cursors()
+            if is_end:
+                transaction.record_end()
+            try:
+                result = self._call_sqlite(function, *arguments)
+                if statement.kind is Kind.SCRIPT and not _is_in_sqlite_transaction(self):
+                    transaction.record_end()
+                transaction.record_success(statement)
+                return result
+            finally:
+                self._update_transaction()
+
+    def _call_sqlite(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
+        try:
+            try:
+                return function(*arguments)
+            except MemoryError:
+                raise_late_write_error()
+                raise
+        except sqlite3.Error as error:
+            add_reason(error)
+            # The extension can keep a transaction open whose changes are gone.
+            if has_storage_error_code(error):
+                self._update_transaction()
+                self._transaction.is_lost = self._transaction.is_open
+            raise
+
+    def _update_transaction(self) -> None:
+        self._transaction.update_state(
+            _is_in_sqlite_transaction(self) and not self._has_own_transaction
+        )
+
+    def _check_transaction(self) -> None:
+        """Fails if an error has rolled back the application's transaction."""
+        if self._has_lost_transaction():
+            raise create_lost_transaction_error()
+
+    def _has_lost_transaction(self) -> bool:
+        with self._lock:
+            self._update_transaction()
+            return self._transaction.is_lost
+
+    def _resolve_lost_transaction(self, statement: Statement) -> None:
+        """Fails unless `statement` is a rollback. As in PostgreSQL, a refused commit is an end too."""
+        transaction = self._transaction
+        is_rollback_to_start = transaction.is_rollback_to_start(statement)
+        is_commit = transaction.is_commit(statement)
+        if not (statement.kind is Kind.ROLLBACK or is_rollback_to_start or is_commit):
+            raise create_lost_transaction_error()
+        # ROLLBACK fails outside a transaction.
+        if not _is_in_sqlite_transaction(self):
+            self._execute_control("BEGIN")
+        if statement.kind is Kind.ROLLBACK:
+            return
+        self._execute_control("ROLLBACK")
+        transaction.record_end()
+        if is_commit:
+            raise create_lost_transaction_error()
+        quoted_name = statement.savepoint_name.replace('"', '""')
+        self._execute_control(f'SAVEPOINT "{quoted_name}"')
+        transaction.record_success(Statement(Kind.SAVEPOINT, statement.savepoint_name))
+
+    def _has_legacy_transaction_control(self) -> bool:
+        mode = getattr(self, "autocommit", _LEGACY_TRANSACTION_CONTROL)
+        return mode == _LEGACY_TRANSACTION_CONTROL
+
+    def _is_returning_outside_transaction(self, statement: Statement) -> bool:
+        if statement.kind is Kind.RETURNING:
+            if self._has_legacy_transaction_control() and self.isolation_level is not None:
+                return False
+        elif statement.kind is not Kind.WITH_RETURNING:
+            return False
+        return not _is_in_sqlite_transaction(self)
+
+    def _run_in_own_transaction(self, function: Callable[[], _Result]) -> _Result:
+        try:
+            self._has_own_transaction = True
+            self._execute_control("BEGIN")
+            result = function()
+            self._execute_control("COMMIT")
+            return result
+        finally:
+            self._end_own_transaction()
+
+    def _end_own_transaction(self) -> None:
+        if _is_in_sqlite_transaction(self):
+            self._execute_control("ROLLBACK")
+        self._has_own_transaction = False
+
+    def _execute_control(self, sql: str) -> None:
+        self._call_sqlite(sqlite3.Cursor(self).execute, sql)
+
+    def _add_cursor(self, cursor: Cursor) -> None:
+        self._cursors[id(cursor)] = weakref.ref(cursor)
+
+    def _has_cursor(self, cursor: Cursor) -> bool:
+        reference = self._cursors.get(id(cursor))
+        return reference is not None and reference() is cursor
+
+    def _remove_cursor(self, cursor: Cursor) -> None:
+        self._cursors.pop(id(cursor), None)
+
+    def _buffer_cursors(self) -> None:
+        """Ends all statements, since SQLite takes no new snapshot while one is unfinished."""
+        for key, reference in list(self._cursors.items()):
+            if (cursor := reference()) is not None:
+                # On a thread that `check_same_thread` refuses, this call must fail, not the cursor.
+                super().cursor()
+                cursor._buffer_rows()
+            self._cursors.pop(key, None)
 
     def _query_token(self, sql: str, *parameters: int) -> int:
         # A new cursor has none of the connection's `row_factory`.
-        ((token,),) = Cursor(self).execute(sql, parameters).fetchall()
+        cursor = sqlite3.Cursor(self)
+        ((token,),) = self._call_sqlite(lambda: cursor.execute(sql, parameters).fetchall())
         return int(token)

@@ -5,16 +5,11 @@ import contextlib
 import ctypes
 import functools
 import sqlite3
-from collections.abc import Callable
 from pathlib import Path
-from typing import ParamSpec, TypeVar
 
 EXTENSION_PATH = Path(__file__).with_name("libporthold_sqlite.so")
 
 _PRIMARY_CODE_MASK = 0xFF
-
-_Parameters = ParamSpec("_Parameters")
-_Result = TypeVar("_Result")
 
 
 @functools.cache
@@ -74,18 +69,7 @@ def _query_reason() -> str:
     return str(reason)
 
 
-def add_reasons(function: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
-    """Wraps `function`, so that its errors pass through `add_reason`."""
-
-    @functools.wraps(function)
-    def call_function(*arguments: _Parameters.args, **options: _Parameters.kwargs) -> _Result:
-        try:
-            return function(*arguments, **options)
-        except sqlite3.Error as error:
-            add_reason(error)
-            raise
-        except MemoryError:
-            raise_late_write_error()
-            raise
-
-    return call_function
+def has_storage_error_code(error: sqlite3.Error) -> bool:
+    """Returns whether the cluster failed a read or a write, which fails the whole transaction."""
+    code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_OK) & _PRIMARY_CODE_MASK
+    return code in (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_FULL)

@@ -6,9 +6,10 @@ import sqlite3
 from typing import Any
 from urllib.parse import quote, urlencode
 
-from ._cluster_file import read_cluster_file
-from ._connection import Connection
+from ._cluster_file import NodeSelection, select_node
+from ._connection import Connection, add_base_class
 from ._extension import load_extension
+from ._sqlalchemy import register_pool_listener
 
 DEFAULT_TIMEOUT = 10.0
 # SQLite opens these itself, with no call to a VFS.
@@ -38,32 +39,29 @@ def connect(
         factory: The class of the connection.
         options: Further arguments of `sqlite3.connect`, such as `isolation_level`.
     """
-    uri = create_uri(name, cluster, node=node, read_only=read_only, timeout=timeout)
+    selection = select_node(cluster, node)
+    uri = create_uri(name, selection, read_only=read_only, timeout=timeout)
     load_extension()
-    return sqlite3.connect(uri, uri=True, timeout=timeout, factory=factory, **options)
+    register_pool_listener()
+    options["factory"] = add_base_class(factory, Connection)
+    connection: Connection = sqlite3.connect(uri, uri=True, timeout=timeout, **options)
+    connection._node_selection = selection
+    return connection
 
 
-def create_uri(
-    name: str,
-    cluster: str | os.PathLike[str],
-    *,
-    node: str | None = None,
-    read_only: bool = False,
-    timeout: float = DEFAULT_TIMEOUT,
-) -> str:
+def create_uri(name: str, selection: NodeSelection, *, read_only: bool, timeout: float) -> str:
     """Returns the URI that `connect` opens for the same arguments."""
     if name in _RESERVED_NAMES:
         raise ValueError(f"name={name!r} is reserved by SQLite")
     # SQLite would silently drop the text after it.
-    if "\0" in name + (node or ""):
-        raise ValueError(f"name={name!r} or node={node!r} contains a NUL")
+    if "\0" in name + selection.node:
+        raise ValueError(f"name={name!r} or node={selection.node!r} contains a NUL")
     if not 0 < timeout <= _MAX_TIMEOUT:
         raise ValueError(f"timeout={timeout!r} is not between 0 and {_MAX_TIMEOUT} seconds")
-    cluster_file = read_cluster_file(cluster)
     parameters = {
         "vfs": "porthold",
-        "cluster": os.fsencode(cluster_file.path),
-        "node": cluster_file.find_local_node() if node is None else node,
+        "cluster": os.fsencode(selection.cluster_file.path),
+        "node": selection.node,
         "role": "replica" if read_only else "primary",
         "timeout_ms": math.ceil(1000 * timeout),
     }

@@ -77,6 +77,8 @@ class DjangoInterface:
         response = self.handler(environment | {"view": view, "results": results}, lambda *_: None)
         response.close()
         self.cookies |= {name: cookie.value for name, cookie in response.cookies.items()}
+        # A response deletes a cookie by an empty value.
+        self.cookies = {name: value for name, value in self.cookies.items() if value}
         [result] = results
         if isinstance(result, Exception):
             raise result.__cause__ or result

@@ -1,47 +1,123 @@
-"""The session tokens of the current request, or else of the current thread."""
+"""A client's session tokens: each transaction waits for them, and each result raises them."""
+
+import hashlib
+import sqlite3
+import threading
+import weakref
+from collections.abc import Iterable
+from typing import NamedTuple, Protocol
 
 from asgiref.local import Local
 
-COOKIE_PREFIX = "porthold_"
+NAME_KEY_LENGTH = 4
+DATABASE_KEY_LENGTH = 8
 
 _local = Local()
+_request_sessions: weakref.WeakValueDictionary[int, "Session"] = weakref.WeakValueDictionary()
+
+
+def create_key(name: str, database_id: str) -> str:
+    """Returns a short key of a database. An import keeps only the part that is from `name`."""
+    return _hash_text(name)[:NAME_KEY_LENGTH] + _hash_text(database_id)[:DATABASE_KEY_LENGTH]
+
+
+def _hash_text(text: str) -> str:
+    return hashlib.sha256(text.encode(errors="replace")).hexdigest()
+
+
+class Token(NamedTuple):
+    key: str
+    lsn: int
+
+
+class Database(Protocol):
+    """An open connection that is outside a transaction."""
+
+    key: str
+
+    def wait_for_lsn(self, lsn: int) -> None: ...
+
+    def query_end_lsn(self) -> int: ...
+
+    def is_possible_import_source(self, token: Token) -> bool: ...
 
 
 class Session:
-    """Holds two tokens for each cluster, by cookie name.
+    """Holds several tokens of a database until all are checked, since a restore can lose any."""
 
-    Responses can arrive out of order. With a single cookie, that of a slow read would replace that
-    of a later write.
+    def __init__(self, tokens: Iterable[Token] = (), *, needs_end_lsn: bool = False) -> None:
+        self.tokens = frozenset(tokens)
+        # The error for a lost token, until the session's own thread or its response has reported it.
+        self.unreported_error: sqlite3.Error | None = None
+        # Whether the client may have read more than its tokens cover.
+        self._needs_end_lsn = needs_end_lsn
+        self._keys_with_end_lsn: set[str] = set()
+        self._lock = threading.Lock()
+
+    def wait_for_tokens(self, database: Database) -> None:
+        """Makes the next transaction include the session. Fails once if a restore has lost a token."""
+        lost_token_error = None
+        for token in self.tokens:
+            if token.key == database.key or database.is_possible_import_source(token):
+                lost_token_error = self._wait_for_token(database, token) or lost_token_error
+        if lost_token_error is not None:
+            raise lost_token_error
+        if self._needs_end_lsn and database.key not in self._keys_with_end_lsn:
+            lsn = database.query_end_lsn()
+            database.wait_for_lsn(lsn)
+            self.raise_token(Token(database.key, lsn))
+            self._keys_with_end_lsn.add(database.key)
+
+    def raise_token(self, token: Token) -> None:
+        """Records the result of a transaction before which `wait_for_tokens` has succeeded."""
+        with self._lock:
+            replaced = {token, *(other for other in self.tokens if other.key == token.key)}
+            self.tokens = (self.tokens - replaced) | {max(replaced)}
+
+    def report_lost_token(self) -> None:
+        error, self.unreported_error = self.unreported_error, None
+        if error is not None:
+            raise error
+
+    def _wait_for_token(self, database: Database, token: Token) -> sqlite3.Error | None:
+        """Removes `token` if a restore has lost it, and returns that error."""
+        try:
+            database.wait_for_lsn(token.lsn)
+        except sqlite3.Error as error:
+            if "TOOOLD" not in str(error):
+                raise
+            with self._lock:
+                self.tokens -= {token}
+                self.unreported_error = error
+            return error
+        return None
+
+
+def join_sessions(database: Database) -> list[Session]:
+    """Waits for the sessions that the next transaction is part of, and returns them.
+
+    A thread outside a request, such as a pool's, may work for any request that is in progress.
     """
-
-    def __init__(self, tokens: dict[str, int]) -> None:
-        self.tokens = tokens
-
-    def get_token(self, database_id: str) -> int:
-        return max(self.tokens.get(name, 0) for name in _list_cookie_names(database_id))
-
-    def record_read(self, database_id: str, token: int) -> None:
-        name, _ = _list_cookie_names(database_id)
-        self.tokens[name] = max(self.tokens.get(name, 0), token)
-
-    def record_write(self, database_id: str, token: int) -> None:
-        _, name = _list_cookie_names(database_id)
-        self.tokens[name] = max(self.tokens.get(name, 0), token)
-
-    def remove_tokens(self, database_id: str) -> None:
-        for name in _list_cookie_names(database_id):
-            self.tokens.pop(name, None)
-
-
-def get_session() -> Session:
     session: Session | None = getattr(_local, "session", None)
-    return session or start_session({})
+    if session is None:
+        _local.session = session = Session()
+    sessions = [session]
+    if not getattr(_local, "is_request", False):
+        references = _request_sessions.valuerefs()
+        sessions += [other for reference in references if (other := reference()) is not None]
+    try:
+        for member in sessions:
+            member.wait_for_tokens(database)
+    finally:
+        session.report_lost_token()
+    return sessions
 
 
-def start_session(tokens: dict[str, int]) -> Session:
-    _local.session = session = Session(tokens)
-    return session
+def start_request(session: Session) -> None:
+    """`session` stays that of this thread or task until its next request, for a streaming body."""
+    _local.session, _local.is_request = session, True
+    _request_sessions[id(session)] = session
 
 
-def _list_cookie_names(database_id: str) -> tuple[str, str]:
-    return f"{COOKIE_PREFIX}read_{database_id}", f"{COOKIE_PREFIX}write_{database_id}"
+def finish_request(session: Session) -> None:
+    _request_sessions.pop(id(session), None)

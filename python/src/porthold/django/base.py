@@ -1,31 +1,48 @@
 """The engine. Django finds it by this module's name."""
 
+import contextlib
+import functools
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
-from urllib.parse import parse_qs, urlsplit
 
 from django.core.exceptions import ImproperlyConfigured
-from django.db.backends.sqlite3 import base, client, creation
+from django.db import connections
+from django.db.backends.base.base import BaseDatabaseWrapper
+from django.db.backends.sqlite3 import base, client, features
 
-from .._cluster_file import ClusterFile, read_cluster_file
-from .._connection import Connection, Cursor
+from .._cluster_file import NodeSelection, read_cluster_file, select_node
+from .._connection import Connection
+from .._cursor import Cursor
 from .._extension import EXTENSION_PATH, load_extension
 from .._uri import DEFAULT_TIMEOUT, create_uri
-from ._session import Session, get_session
+from ._session import NAME_KEY_LENGTH, Session, Token, create_key, join_sessions
+from ._testing import TEST_NAME_PREFIX, DatabaseCreation, is_running_tests
 
 _URI_OPTIONS = ("cluster", "node", "read_only", "timeout")
-# Django's test runner replaces `NAME` with such a URI.
-_TEST_NAME_PREFIX = "file:memorydb_"
 
 
-def _create_settings_uri(settings: dict[str, Any]) -> str:
-    options = {key: value for key, value in settings["OPTIONS"].items() if key in _URI_OPTIONS}
+def _select_node(settings: dict[str, Any]) -> NodeSelection:
+    options = settings["OPTIONS"]
     if "cluster" not in options:
         raise ImproperlyConfigured(
             f"the OPTIONS of the database with NAME={settings['NAME']!r} have no key 'cluster'"
         )
-    return create_uri(str(settings["NAME"]), **options)
+    return select_node(options["cluster"], options.get("node"))
+
+
+def _create_settings_uri(settings: dict[str, Any], selection: NodeSelection) -> str:
+    options = settings["OPTIONS"]
+    read_only, timeout = options.get("read_only", False), options.get("timeout", DEFAULT_TIMEOUT)
+    return create_uri(str(settings["NAME"]), selection, read_only=read_only, timeout=timeout)
+
+
+def _list_configured_keys() -> list[str]:
+    return [
+        create_key(str(settings["NAME"]), read_cluster_file(cluster).database_id)
+        for settings in connections.settings.values()
+        if (cluster := settings["OPTIONS"].get("cluster")) is not None
+    ]
 
 
 def _quote_shell_argument(text: str) -> str:
@@ -39,7 +56,7 @@ class DatabaseClient(client.DatabaseClient):
         cls, settings_dict: dict[str, Any], parameters: Iterable[str]
     ) -> tuple[list[str], None]:
         load_command = f".load {_quote_shell_argument(str(EXTENSION_PATH))}"
-        open_command = f".open {_create_settings_uri(settings_dict)}"
+        open_command = f".open {_create_settings_uri(settings_dict, _select_node(settings_dict))}"
         return [
             "sqlite3",
             "-cmd",
@@ -51,14 +68,16 @@ class DatabaseClient(client.DatabaseClient):
         ], None
 
 
-class DatabaseCreation(creation.DatabaseCreation):
-    def _get_test_db_name(self) -> str:
-        name = self.connection.settings_dict["TEST"]["NAME"]
-        if name not in (None, ":memory:"):
-            raise ImproperlyConfigured(
-                f"remove the TEST NAME={name!r}: a cluster holds one database, so tests run in memory"
-            )
-        return f"{_TEST_NAME_PREFIX}{self.connection.alias}?mode=memory&cache=shared"
+class DatabaseFeatures(features.DatabaseFeatures):
+    @functools.cached_property
+    def supports_json_field(self) -> bool:  # type: ignore[override]
+        """Django's test would use the cluster, and cache a timeout as "unsupported"."""
+        with contextlib.closing(sqlite3.connect(":memory:")) as connection:
+            try:
+                connection.execute("SELECT json('{}')")
+            except sqlite3.OperationalError:
+                return False
+        return True
 
 
 class CursorWrapper(base.SQLiteCursorWrapper, Cursor):
@@ -67,42 +86,43 @@ class CursorWrapper(base.SQLiteCursorWrapper, Cursor):
     database: "DatabaseWrapper"
 
     def execute(self, query: str, params: Any = None) -> Any:
-        self.database.join_session()
-        super().execute(query, params)
-        self.database.record_commit()
-        return self
+        return self._run_in_session(super().execute, query, params)
 
     def executemany(self, query: str, param_list: Iterable[Any]) -> Any:
-        self.database.join_session()
-        try:
-            return super().executemany(query, param_list)
-        finally:
-            # Outside a transaction, the statements before a failed one have committed.
-            self.database.record_commit()
+        return self._run_in_session(super().executemany, query, param_list)
 
-    def _wait_until_durable(self) -> None:
-        # Django converts the errors of a cursor's methods, and not those of its attributes.
-        with self.database.wrap_database_errors:
-            super()._wait_until_durable()
+    def executescript(self, script: str, /) -> Any:
+        return self._run_in_session(super().executescript, script)
+
+    def _run_in_session(self, method: Callable[..., Any], *arguments: Any) -> Any:
+        self._discard_rows()
+        self.database.join_sessions()
+        self.database.run_and_record(method, *arguments)
+        # Only an `atomic` block surely ends before its response. In a write transaction, the token
+        # waits for earlier commits.
+        has_rows = self.description is not None
+        if has_rows and not self.database.in_atomic_block and self.connection.in_transaction:
+            self.database.record_token()
+        return self
 
 
 class DatabaseWrapper(base.DatabaseWrapper):
     client_class = DatabaseClient
     creation_class = DatabaseCreation
+    features_class = DatabaseFeatures
 
-    # The cluster of the open connection, or None for a test database.
-    _cluster_file: ClusterFile | None = None
-    # The compute node of the open connection.
-    _node: str | None = None
-    # The connection's `total_changes` at its last recorded commit.
-    _change_count = 0
-    # The last session that ran a statement on the connection.
-    _session: Session | None = None
-    # The highest token of that session which the connection has waited for or produced.
-    _included_token = 0
+    # The key of the open connection's database in a session.
+    key = ""
+    # The node of the open connection, or None for a test database.
+    _selection: NodeSelection | None = None
+    # The sessions whose tokens the current or last transaction has waited for.
+    _sessions: Iterable[Session] = ()
+    _needs_rollback = False
+    # Whether the application has called `set_rollback(True)`.
+    _is_rollback_requested = False
 
     def is_in_memory_db(self) -> bool:
-        return str(self.settings_dict["NAME"]).startswith(_TEST_NAME_PREFIX)
+        return str(self.settings_dict["NAME"]).startswith(TEST_NAME_PREFIX)
 
     def get_connection_params(self) -> dict[str, Any]:
         parameters = super().get_connection_params()
@@ -112,20 +132,35 @@ class DatabaseWrapper(base.DatabaseWrapper):
         # A deferred transaction that reads and then writes fails if another has committed between.
         if "transaction_mode" not in options and not options.get("read_only"):
             self.transaction_mode = "IMMEDIATE"
-        if not self.is_in_memory_db():
-            parameters["database"] = _create_settings_uri(self.settings_dict)
         timeout = options.get("timeout", DEFAULT_TIMEOUT)
         return {"factory": Connection, "timeout": timeout, **parameters}
 
     def get_new_connection(self, conn_params: dict[str, Any]) -> Any:
         load_extension()
-        self._cluster_file = None
-        if not self.is_in_memory_db():
-            self._cluster_file = read_cluster_file(self.settings_dict["OPTIONS"]["cluster"])
-            (self._node,) = parse_qs(urlsplit(conn_params["database"]).query)["node"]
-        self._session = None
-        self._change_count = 0
-        return super().get_new_connection(conn_params)
+        self._selection, self._sessions = None, ()
+        if self.is_in_memory_db():
+            return super().get_new_connection(conn_params)
+        self._selection = selection = _select_node(self.settings_dict)
+        self.key = create_key(str(self.settings_dict["NAME"]), selection.cluster_file.database_id)
+        uri = _create_settings_uri(self.settings_dict, selection)
+        return super().get_new_connection({**conn_params, "database": uri})
+
+    def ensure_connection(self) -> None:
+        if is_running_tests():
+            self._use_test_database()
+        super().ensure_connection()
+
+    def _use_test_database(self) -> None:
+        """Django creates a test database only for the aliases that a selected test declares."""
+        if self._selection is not None:
+            BaseDatabaseWrapper.close(self)
+        if self.is_in_memory_db():
+            return
+        if (alias := self.settings_dict["TEST"]["MIRROR"]) is None:
+            self.creation.create_test_db(verbosity=0, autoclobber=True)
+        else:
+            connections[alias].ensure_connection()
+            self.creation.set_as_test_mirror(connections[alias].settings_dict)
 
     def create_cursor(self, name: str | None = None) -> Any:
         cursor = self.connection.cursor(factory=CursorWrapper)
@@ -140,67 +175,124 @@ class DatabaseWrapper(base.DatabaseWrapper):
             return False
         return True
 
+    def close_if_unusable_or_obsolete(self) -> None:
+        """Runs between two requests, so the next one never continues a forgotten transaction."""
+        if self._is_open() and self.connection.in_transaction and not self.in_atomic_block:
+            self.close()
+        super().close_if_unusable_or_obsolete()
+
     def close_if_health_check_failed(self) -> None:
         """Runs before each statement. Django clears `health_check_done` between two requests."""
-        if self.connection is not None and not self.health_check_done and self._must_reconnect():
+        if not self.health_check_done and self._must_reconnect():
             self.close()
         super().close_if_health_check_failed()
         self.health_check_done = True
 
     def _must_reconnect(self) -> bool:
-        """Returns whether the cluster was restored, or another node can replace the connection's."""
-        if self._cluster_file is None or self.connection.in_transaction:
+        if self._selection is None or not self._is_open() or self.connection.in_transaction:
             return False
+        return self._selection.is_obsolete()
+
+    def _is_open(self) -> bool:
+        return self.connection is not None and not self.closed_in_transaction
+
+    def _has_lost_transaction(self) -> bool:
+        return self._is_open() and self.connection._has_lost_transaction()
+
+    @property
+    def needs_rollback(self) -> bool:
+        """If it is set, `atomic` rolls back silently. A lost transaction must fail its commit."""
+        if not self._needs_rollback:
+            return False
+        return self._is_rollback_requested or not self._has_lost_transaction()
+
+    @needs_rollback.setter
+    def needs_rollback(self, value: bool) -> None:
+        self._needs_rollback = value
+        self._is_rollback_requested &= bool(value)
+
+    def get_rollback(self) -> bool:
+        return super().get_rollback() or self._has_lost_transaction()
+
+    def set_rollback(self, rollback: bool) -> None:
+        super().set_rollback(rollback)
+        self._is_rollback_requested = bool(rollback)
+
+    def _start_transaction_under_autocommit(self) -> None:
+        """A signal handler's exception arrives as BEGIN returns from its wait for the write lock."""
+        was_in_transaction = self.connection.in_transaction
         try:
-            cluster_file = read_cluster_file(self._cluster_file.path)
-            if not cluster_file.has_same_identity(self._cluster_file):
-                return True
-            if self.settings_dict["OPTIONS"].get("node") is not None:
-                return False
-            running_nodes = cluster_file.list_running_nodes()
-        except sqlite3.OperationalError:
-            # A new connection would fail with this error, and the open one may still work.
-            return False
-        return bool(running_nodes) and self._node not in running_nodes
+            super()._start_transaction_under_autocommit()  # type: ignore[misc]
+        except BaseException:
+            if self.connection is not None and not was_in_transaction:
+                self.connection.rollback()
+            raise
 
     def commit(self) -> None:
-        super().commit()
-        if self.connection is not None:
-            with self.wrap_database_errors:
-                self.record_commit()
+        with self.wrap_database_errors:
+            self.run_and_record(super().commit)
 
-    def join_session(self) -> None:
-        """Before a transaction, waits for all that the session has read or written elsewhere."""
-        if self._cluster_file is None or self.connection.in_transaction:
-            return
-        session = get_session()
-        if session is not self._session:
-            # A lower token needs a check too, since a restore may have lost it.
-            self._session = session
-            self._included_token = 0
-        token = session.get_token(self._cluster_file.database_id)
-        if token <= self._included_token:
-            return
+    def rollback(self) -> None:
+        with self.wrap_database_errors:
+            self.run_and_record(super().rollback)
+
+    def _close(self) -> None:
+        with contextlib.suppress(sqlite3.Error):
+            if self.in_atomic_block:
+                self.record_token()
+        super()._close()  # type: ignore[misc]
+
+    def join_sessions(self) -> None:
+        """Before a transaction, waits for all that its sessions have read or written elsewhere."""
+        if self._selection is not None and not self.connection.in_transaction:
+            # If the wait fails, a higher token must not replace one that was never checked.
+            self._sessions = ()
+            self._sessions = join_sessions(self)
+
+    def check_session(self, session: Session) -> None:
+        """Opens the connection, and waits for the tokens of `session`."""
+        self.close_if_health_check_failed()
+        self.ensure_connection()
+        if self._selection is not None and not self.connection.in_transaction:
+            session.wait_for_tokens(self)
+
+    def run_and_record(self, function: Callable[..., Any], *arguments: Any) -> None:
+        """Calls `function`, and records the token unless a transaction stays open."""
         try:
-            self.connection.wait_for_token(token)
-        except sqlite3.Error as error:
-            # A restore has lost the session's commits. It gets this error once, and starts again.
-            if "TOOOLD" in str(error):
-                session.remove_tokens(self._cluster_file.database_id)
+            function(*arguments)
+        except Exception:
+            # An error shows data too, and the earlier rows of `executemany` may have committed.
+            with contextlib.suppress(sqlite3.Error):
+                self._record_finished_transaction()
             raise
-        self._included_token = token
+        self._record_finished_transaction()
 
-    def record_commit(self) -> None:
-        """Raises the session's token, if a transaction that changed rows has just ended."""
-        if self._cluster_file is None or self.connection.in_transaction:
-            return
-        if self.connection.total_changes != self._change_count:
-            self._change_count = self.connection.total_changes
-            self._included_token = self.connection.get_token()
-            get_session().record_write(self._cluster_file.database_id, self._included_token)
+    def _record_finished_transaction(self) -> None:
+        if self._is_open() and not self.connection.in_transaction:
+            self.record_token()
 
-    def record_reads(self, session: Session) -> None:
-        """Raises the token of `session` to cover its reads on the open connection."""
-        if self._cluster_file is None or self.connection is None or self._session is not session:
-            return
-        session.record_read(self._cluster_file.database_id, self.connection.get_token())
+    def record_token(self) -> None:
+        """Raises the token of each session of the current or last transaction."""
+        if self._sessions:
+            token = Token(self.key, self.connection.get_token())
+            for session in self._sessions:
+                session.raise_token(token)
+
+    def wait_for_lsn(self, lsn: int) -> None:
+        self.connection.wait_for_token(lsn)
+
+    def query_end_lsn(self) -> int:
+        """Returns a token that covers every acknowledged commit, as that of a new connection does."""
+        assert self._selection is not None
+        uri = _create_settings_uri(self.settings_dict, self._selection)
+        with contextlib.closing(Connection(uri, uri=True)) as connection:
+            return connection.get_token()
+
+    def is_possible_import_source(self, token: Token) -> bool:
+        """Returns whether `token`, which has another key, may be from before an import.
+
+        An import keeps the name, and continues above every LSN of its source.
+        """
+        if token.key[:NAME_KEY_LENGTH] != self.key[:NAME_KEY_LENGTH]:
+            return False
+        return token.key not in _list_configured_keys() and token.lsn <= self.connection.get_token()

@@ -1,0 +1,78 @@
+"""Finds what an SQL statement does to its connection's transaction."""
+
+import enum
+import functools
+import itertools
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+# Comments match without a group. Literals and quoted names keep their quotes.
+_TOKEN_PATTERN = re.compile(
+    r"""--[^\n]*|/\*.*?(?:\*/|\Z)|((?:'[^']*')+|(?:"[^"]*")+|(?:`[^`]*`)+|\[[^\]]*\]|[\w$:@]+)""",
+    re.DOTALL,
+)
+# As in ROLLBACK TRANSACTION name TO SAVEPOINT name.
+_MAX_CONTROL_TOKEN_COUNT = 6
+
+
+class Kind(enum.Enum):
+    BEGIN = enum.auto()
+    COMMIT = enum.auto()
+    ROLLBACK = enum.auto()
+    SAVEPOINT = enum.auto()
+    RELEASE = enum.auto()
+    ROLLBACK_TO = enum.auto()
+    # The sqlite3 module begins a transaction before it, unless `isolation_level` is None.
+    RETURNING = enum.auto()
+    # The module begins none before a write that starts with WITH.
+    WITH_RETURNING = enum.auto()
+    SCRIPT = enum.auto()
+    # A call of `porthold_wait`, which takes no snapshot.
+    WAIT = enum.auto()
+    OTHER = enum.auto()
+
+
+class Statement(NamedTuple):
+    kind: Kind
+    savepoint_name: str = ""
+
+
+def parse_statement(sql: object) -> Statement:
+    """The sqlite3 module raises the error for an `sql` that is not text."""
+    return _parse_text(sql) if isinstance(sql, str) else Statement(Kind.OTHER)
+
+
+@functools.lru_cache(maxsize=1024)
+def _parse_text(sql: str) -> Statement:
+    text = sql.upper()
+    match list(itertools.islice(_split_tokens(text), _MAX_CONTROL_TOKEN_COUNT)):
+        case ["BEGIN", *_]:
+            return Statement(Kind.BEGIN)
+        case ["COMMIT" | "END", *_]:
+            return Statement(Kind.COMMIT)
+        case ["SAVEPOINT", name]:
+            return Statement(Kind.SAVEPOINT, _remove_quotes(name))
+        case ["RELEASE", *_, name]:
+            return Statement(Kind.RELEASE, _remove_quotes(name))
+        case ["ROLLBACK", *tokens, name] if "TO" in tokens:
+            return Statement(Kind.ROLLBACK_TO, _remove_quotes(name))
+        case ["ROLLBACK", *_]:
+            return Statement(Kind.ROLLBACK)
+        case ["INSERT" | "UPDATE" | "DELETE" | "REPLACE", *_] if _has_returning_clause(text):
+            return Statement(Kind.RETURNING)
+        case ["WITH", *_] if _has_returning_clause(text):
+            return Statement(Kind.WITH_RETURNING)
+    return Statement(Kind.OTHER)
+
+
+def _split_tokens(text: str) -> Iterator[str]:
+    return (match[1] for match in _TOKEN_PATTERN.finditer(text) if match[1])
+
+
+def _has_returning_clause(text: str) -> bool:
+    return "RETURNING" in text and "RETURNING" in _TOKEN_PATTERN.findall(text)
+
+
+def _remove_quotes(name: str) -> str:
+    return name[1:-1] if name[0] in "'\"`[" else name

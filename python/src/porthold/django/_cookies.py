@@ -1,0 +1,87 @@
+"""Stores a session in cookies.
+
+A browser keeps the last value that it gets for a name, and a response can be late or come from a
+cache. So each token is in its cookie's name, and no response can replace it with a lower one.
+"""
+
+import contextlib
+import re
+from typing import Any
+
+from django.conf import settings
+from django.core import signing
+from django.http import HttpRequest, HttpResponseBase
+from django.utils.cache import patch_cache_control
+
+from ._session import DATABASE_KEY_LENGTH, NAME_KEY_LENGTH, Session, Token
+
+_TOKEN_NAME_PATTERN = re.compile(
+    rf"porthold_([0-9a-f]{{{NAME_KEY_LENGTH + DATABASE_KEY_LENGTH}}})_([0-9a-f]{{1,16}})"
+)
+# Its client has got a streaming body, which can read after its cookies are sent.
+_STREAM_COOKIE_NAME = "porthold_stream"
+# Parallel requests leave a cookie each until the next request, so cookies are short. This is 72 bits.
+_SIGNATURE_LENGTH = 12
+# The most tokens of a database that a client keeps, if its requests check none of them.
+_MAX_TOKEN_COUNT = 8
+
+
+class _Signer(signing.Signer):
+    def __init__(self) -> None:
+        super().__init__(salt="porthold.django.session")
+
+    def signature(self, value: Any, key: Any = None) -> str:
+        return super().signature(value, key)[:_SIGNATURE_LENGTH]
+
+
+def read_session(request: HttpRequest) -> Session:
+    """Ignores a cookie with a wrong signature, whose token could make every request time out."""
+    tokens = []
+    for name, signature in request.COOKIES.items():
+        if match := _TOKEN_NAME_PATTERN.fullmatch(name):
+            with contextlib.suppress(signing.BadSignature):
+                _Signer().unsign(f"{name}:{signature}")
+                tokens.append(Token(match[1], int(match[2], 16)))
+    return Session(tokens, needs_end_lsn=_STREAM_COOKIE_NAME in request.COOKIES)
+
+
+def write_tokens(
+    response: HttpResponseBase, received_tokens: frozenset[Token], tokens: frozenset[Token]
+) -> None:
+    for key in {token.key for token in received_tokens | tokens}:
+        old_tokens = {token for token in received_tokens if token.key == key}
+        new_tokens = sorted(token for token in tokens if token.key == key)[-_MAX_TOKEN_COUNT:]
+        if old_tokens == set(new_tokens):
+            continue
+        for token in old_tokens.difference(new_tokens):
+            response.delete_cookie(
+                _format_name(token),
+                domain=settings.SESSION_COOKIE_DOMAIN,
+                samesite=settings.SESSION_COOKIE_SAMESITE or None,
+            )
+        # The highest is set even if the request had it, so a replay never only deletes.
+        if new_tokens:
+            name = _format_name(new_tokens[-1])
+            _set_cookie(response, name, _Signer().signature(name))
+        # A replay would delete another client's lost token, before that client is told.
+        if old_tokens and not (new_tokens and new_tokens[-1] >= max(old_tokens)):
+            patch_cache_control(response, private=True)
+
+
+def write_stream_cookie(response: HttpResponseBase) -> None:
+    _set_cookie(response, _STREAM_COOKIE_NAME, "1")
+
+
+def _format_name(token: Token) -> str:
+    return f"porthold_{token.key}_{token.lsn:x}"
+
+
+def _set_cookie(response: HttpResponseBase, name: str, value: str) -> None:
+    response.set_cookie(
+        name,
+        value,
+        domain=settings.SESSION_COOKIE_DOMAIN,
+        secure=settings.SESSION_COOKIE_SECURE,
+        httponly=True,
+        samesite=settings.SESSION_COOKIE_SAMESITE,
+    )
