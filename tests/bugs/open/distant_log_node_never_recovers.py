@@ -74,7 +74,11 @@ def write_delayed_file(nodes, names):
 
 def run_load(nodes):
     connection, due_at = nodes.connect("primary"), time.monotonic()
-    writes = [word for page in range(PAGES_PER_COMMIT) for word in ("WRITE", page, 0, os.urandom(cluster.PAGE_SIZE))]
+    writes = [
+        word
+        for page in range(PAGES_PER_COMMIT)
+        for word in ("WRITE", page, 0, os.urandom(cluster.PAGE_SIZE))
+    ]
     while not stop_event.is_set():
         connection.call("TXN.COMMIT", cluster.create_uuid7(random), *writes)
         due_at += PAGES_PER_COMMIT * cluster.PAGE_SIZE / LOG_BYTES_PER_SECOND
@@ -82,25 +86,52 @@ def run_load(nodes):
 
 
 def measure_lag_mib(nodes):
-    return (log_support.get_metric(nodes, "log-0", "lsn") - log_support.get_metric(nodes, "log-2", "lsn")) >> 20
+    return (
+        log_support.get_metric(nodes, "log-0", "lsn")
+        - log_support.get_metric(nodes, "log-2", "lsn")
+    ) >> 20
 
 
-with cluster.Cluster("--replicas", 0, "--retention", "2s", "--set", f"log_retention={LOG_RETENTION_S}s") as nodes:
-    near_file, far_file = write_delayed_file(nodes, ["log-2"]), write_delayed_file(nodes, ["log-0", "log-1"])
+with cluster.Cluster(
+    "--replicas", 0, "--retention", "2s", "--set", f"log_retention={LOG_RETENTION_S}s"
+) as nodes:
+    near_file, far_file = (
+        write_delayed_file(nodes, ["log-2"]),
+        write_delayed_file(nodes, ["log-0", "log-1"]),
+    )
     for name in nodes.nodes:
-        nodes.start_node(name, "--create", cluster_file={"log-0": near_file, "log-1": near_file, "log-2": far_file}.get(name))
-    assert nodes.wait_ready(60) is not None and cluster.wait_until(nodes.find_primary, 30) is not None
+        nodes.start_node(
+            name,
+            "--create",
+            cluster_file={"log-0": near_file, "log-1": near_file, "log-2": far_file}.get(name),
+        )
+    assert (
+        nodes.wait_ready(60) is not None and cluster.wait_until(nodes.find_primary, 30) is not None
+    )
     start_thread(run_load, nodes)
-    assert cluster.wait_until(lambda: log_support.get_metric(nodes, "log-0", "log_start_lsn") > 0, LOG_RETENTION_S + 60) is not None
-    assert measure_lag_mib(nodes) < 4 and nodes.find_log_leader() != "log-2", "log-2 must keep up as a follower"
+    assert (
+        cluster.wait_until(
+            lambda: log_support.get_metric(nodes, "log-0", "log_start_lsn") > 0,
+            LOG_RETENTION_S + 60,
+        )
+        is not None
+    )
+    assert measure_lag_mib(nodes) < 4 and nodes.find_log_leader() != "log-2", (
+        "log-2 must keep up as a follower"
+    )
     nodes.kill_node("log-2")
     shutil.rmtree(f"{nodes.directory}/log-2/data")
     nodes.start_node("log-2", cluster_file=far_file)
-    is_recovered = lambda: nodes.get_admin("log-2", "/ready") and measure_lag_mib(nodes) < 4
+
+    def is_recovered():
+        return nodes.get_admin("log-2", "/ready") and measure_lag_mib(nodes) < 4
+
     recovery_s = cluster.wait_until(is_recovered, RECOVERY_TIMEOUT_S, 0.5)
     state = nodes.get_states()["log-2"]
     print(*nodes.search_logs("cannot finish recovery")[-2:], sep="\n")
     stop_event.set()
-    assert cluster.wait_until(is_recovered, 60 + 2 * LOG_RETENTION_S) is not None, "no recovery without load"
+    assert cluster.wait_until(is_recovered, 60 + 2 * LOG_RETENTION_S) is not None, (
+        "no recovery without load"
+    )
 print(f"expected: log-2 catches up under load; actual: {recovery_s=} {state=}")
 sys.exit(recovery_s is None)

@@ -15,8 +15,13 @@ from pages_support import MIB
 DATA_MIB = 100
 
 with cluster.Cluster("--replicas", 0, "--retention", "2s").create() as nodes:
-    measure_disk_mib = lambda name: pages_support.get_metric(nodes, name, "disk_bytes") // MIB
-    assert pages_support.wait_until_durable(nodes, nodes.pages, pages_support.write_pages(nodes, 0, DATA_MIB * 128, 1))
+
+    def measure_disk_mib(name):
+        return pages_support.get_metric(nodes, name, "disk_bytes") // MIB
+
+    assert pages_support.wait_until_durable(
+        nodes, nodes.pages, pages_support.write_pages(nodes, 0, DATA_MIB * 128, 1)
+    )
     pages_support.commit_operations(nodes, "DISCARD", 0, DATA_MIB * 128)
     time.sleep(20 if pages_support.IS_CONTROL else 7)
     nodes.kill_node("page-0", signal.SIGTERM)
@@ -25,4 +30,6 @@ with cluster.Cluster("--replicas", 0, "--retention", "2s").create() as nodes:
     assert cluster.wait_until(lambda: measure_disk_mib("page-1") == 0, 30) is not None
     cluster.wait_until(lambda: measure_disk_mib("page-0") == 0, 30)
     disk_mib = measure_disk_mib("page-0")
-pages_support.report_result(disk_mib == 0, "the restarted copy frees the discarded pages, as the other did", f"{disk_mib=}")
+pages_support.report_result(
+    disk_mib == 0, "the restarted copy frees the discarded pages, as the other did", f"{disk_mib=}"
+)

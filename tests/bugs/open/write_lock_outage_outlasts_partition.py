@@ -33,11 +33,16 @@ with cluster.Cluster(*options, has_network=True).create() as nodes:
     connection = sqlite3.connect(uri, uri=True, isolation_level=None, timeout=0.5)
     connection.executescript("CREATE TABLE accounts (balance); INSERT INTO accounts VALUES (0)")
     forwarded_commit = ["PRIMARY", 500, "TXN.COMMIT", "probe", "CHECKMIN", 9000, 0, 0]
-    is_forwarding = lambda: isinstance(nodes.try_call("replica-0", *forwarded_commit), int)
+
+    def is_forwarding():
+        return isinstance(nodes.try_call("replica-0", *forwarded_commit), int)
+
     assert is_forwarding()
     links = [("replica-0", "primary"), ("primary", "replica-0")]
     nodes.network.cut_links(links)
-    assert cluster.wait_until(lambda: try_write(connection), PARTITION_SECONDS) is None, "a write crossed the partition"
+    assert cluster.wait_until(lambda: try_write(connection), PARTITION_SECONDS) is None, (
+        "a write crossed the partition"
+    )
     nodes.network.restore_links(links)
     healed_at = time.monotonic()
     forwarding_seconds = cluster.wait_until(is_forwarding, 60)
