@@ -143,6 +143,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [sqlite-writer-queue](design/sqlite-writer-queue.md): A queue gives SQL transactions group commit.
 - [sqlite-group-commit](design/sqlite-group-commit.md): Plain transactions pass the lock on before they are durable.
 - [sqlite-script-isolation](design/sqlite-script-isolation.md): What a `porthold_execute` script means.
+- [read-leases](design/read-leases.md): Why no lease decides a SQL read.
 - [sqlite-primary-role](design/sqlite-primary-role.md): Who may replace a SQLite primary.
 - [sqlite-interrupts](design/sqlite-interrupts.md): Ending a script's transaction under an interrupt.
 - [sqlite-statement-trace](design/sqlite-statement-trace.md): Checks at the start and the end of each statement.

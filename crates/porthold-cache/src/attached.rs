@@ -7,30 +7,18 @@
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
 
 use porthold_core::{LogPosition, Lsn, PageId};
-use rustix::time::{ClockId, clock_gettime};
 
+use crate::boot_clock::{is_before_expiry, measure_clock_origin, read_boot_clock};
 use crate::cache::Cache;
 use crate::frames::state::UNREAD;
 use crate::frames::{ControlBlock, FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder};
 use crate::memory::FaultGuard;
 use crate::pool::map_reader_files;
 use crate::read_options::Slice;
-
-/// Returns the nanoseconds of a clock that all processes share, and that runs during a suspend.
-#[inline]
-fn read_boot_clock() -> u64 {
-    let time = clock_gettime(ClockId::Boottime);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
-}
-
-fn compute_expiry_ns(get_remaining_time: impl FnOnce() -> Duration) -> u64 {
-    let now_ns = read_boot_clock();
-    now_ns.saturating_add(u64::try_from(get_remaining_time().as_nanos()).unwrap_or(u64::MAX))
-}
 
 impl Cache {
     /// Returns the descriptors for [`AttachedCache::map`], or none unless the cache
@@ -46,19 +34,11 @@ impl Cache {
     /// Tells attached readers for how long the visible LSN counts as recent. `get_remaining_time` is
     /// called after the clock is read, so a pause can only shorten that time.
     pub fn publish_freshness(&self, get_remaining_time: impl FnOnce() -> Duration) {
-        let control = &self.0.context.frames.control;
-        control.fresh_until_ns.store(compute_expiry_ns(get_remaining_time), Release);
-    }
-
-    /// Like [`Self::publish_freshness`], for how long no other primary commits.
-    pub fn publish_lease(&self, get_remaining_time: impl FnOnce() -> Duration) {
-        let control = &self.0.context.frames.control;
-        control.lease_until_ns.store(compute_expiry_ns(get_remaining_time), Release);
-    }
-
-    /// Tells attached readers whether the owner publishes each commit before it is acknowledged.
-    pub fn publish_role(&self, is_primary: bool) {
-        self.0.context.frames.control.is_primary.store(is_primary.into(), Release);
+        let freshness = &self.0.context.frames.control.freshness;
+        freshness.clock_origin_ns.set(measure_clock_origin());
+        let now_ns = read_boot_clock();
+        let remaining_ns = u64::try_from(get_remaining_time().as_nanos()).unwrap_or(u64::MAX);
+        freshness.until_ns.store(now_ns.saturating_add(remaining_ns), Release);
     }
 
     /// Tells attached readers that no LSN will be recent again. Once the cache has
@@ -148,25 +128,15 @@ impl AttachedCache {
     }
 
     /// Returns whether a later [`Self::get_position`] is recent, by [`Cache::publish_freshness`].
+    /// In another time namespace than the owner's, it never is.
     #[inline]
     pub fn is_fresh(&self) -> bool {
         let control = &self.table.control;
         // The first fence in `get_position` orders this load before that of the LSN.
-        let fresh_until_ns = control.fresh_until_ns.get();
+        let fresh_until_ns = control.freshness.until_ns.get();
         control.is_stopped.get() == 0
             && !self.has_owner_exited()
-            && read_boot_clock() < fresh_until_ns
-    }
-
-    /// Returns whether a later [`Self::get_position`] includes every commit acknowledged so far, by
-    /// [`Cache::publish_role`] and [`Cache::publish_lease`].
-    #[inline]
-    pub fn has_lease(&self) -> bool {
-        let control = &self.table.control;
-        let lease_until_ns = control.lease_until_ns.load(Acquire);
-        control.is_primary.load(Acquire) != 0
-            && !self.has_owner_exited()
-            && read_boot_clock() < lease_until_ns
+            && is_before_expiry(fresh_until_ns, control.freshness.clock_origin_ns.get())
     }
 
     /// Returns whether no restore up to the last position that was read has dropped `token`.

@@ -15,6 +15,7 @@
 //! 4. Other processes copy frames in the same way, through an [`AttachedCache`].
 
 mod attached;
+mod boot_clock;
 mod builder;
 mod cache;
 mod catch_up;

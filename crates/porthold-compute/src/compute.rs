@@ -231,6 +231,7 @@ pub(crate) fn create_shared(
         id_search_lsn: Default::default(),
         forgotten_ids: Default::default(),
         is_primary: Default::default(),
+        was_promoted: Default::default(),
         is_promoting: Default::default(),
         is_replay_paused: Default::default(),
         is_takeover_deferred: Default::default(),

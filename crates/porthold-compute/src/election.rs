@@ -97,6 +97,7 @@ impl Compute {
     /// Makes a primary a replica, with its cache warm: it refuses new commits, waits until the
     /// deadline for those in flight, and closes the writer. A candidate may take over again.
     pub async fn resign(&self, deadline: Deadline) {
+        self.shared.was_promoted.store(false, Ordering::Release);
         // Commits that are still unconfirmed at the deadline report that themselves.
         let _ = self.change_role(RoleChange::Resign(deadline), deadline).await;
     }

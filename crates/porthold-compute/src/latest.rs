@@ -10,11 +10,12 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use porthold_core::{Deadline, Lsn, Result};
+use porthold_core::{Deadline, Lsn, Result, lock_spinning};
 use thread_local::ThreadLocal;
 use tokio::sync::SetOnce;
 use tokio::time::{timeout, timeout_at};
 
+use crate::Compute;
 use crate::metrics::Counter;
 use crate::shared::Shared;
 
@@ -35,6 +36,29 @@ struct Group {
 /// Each thread's newest group.
 #[derive(Default)]
 pub(crate) struct LatestGroups(ThreadLocal<CachePadded<Mutex<Option<Arc<Group>>>>>);
+
+impl Compute {
+    /// Asks the log whether this compute is still the primary. If it is, its visible LSN includes
+    /// every commit acknowledged before the call. Unlike a `Latest` snapshot, it does not wait for the
+    /// compute's own commits that are durable and not acknowledged.
+    ///
+    /// # Errors
+    ///
+    /// `Timeout` if the log does not answer by the deadline.
+    pub async fn confirm_primary(&self, deadline: Deadline) -> Result<bool> {
+        let shared = &self.shared;
+        shared.check_ready()?;
+        let log_epoch = shared.confirm_status(deadline, |status| status.epoch).await?;
+        Ok(lock_spinning(&shared.inbox).find_epoch(Some(log_epoch)).is_some())
+    }
+
+    /// Returns whether this compute has become the primary since it last [resigned](Self::resign),
+    /// even if another has replaced it.
+    #[inline]
+    pub fn was_promoted(&self) -> bool {
+        self.shared.was_promoted.load(Ordering::Acquire)
+    }
+}
 
 impl Shared {
     /// Waits until every commit acknowledged before the call is visible. Cancel safe.
@@ -72,8 +96,6 @@ impl Shared {
     async fn run_group(self: Arc<Self>, group: Arc<Group>) {
         group.is_closed.store(true, Ordering::SeqCst);
         self.feed.signal_demand();
-        // An attached reader asks for the log's end whenever it finds no lease.
-        self.request_node_lease();
         if let Ok(end_lsn) = self.confirm_end(group.deadline).await {
             group.end_lsn.set(end_lsn).expect("a group has one task");
             if end_lsn > self.cache.visible_lsn() {

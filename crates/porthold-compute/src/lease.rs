@@ -1,33 +1,25 @@
-//! The read lease of a primary, and its successors' wait for that lease to end.
+//! A new primary's wait for the read lease of a primary of 0.5.0 or earlier, which a rolling upgrade needs.
 //!
-//! A lease starts when a status request is sent, if the reply shows the compute as the active
-//! writer. So it ends within [`LEASE_DURATION`] of the next epoch's start, and before the log shows
-//! the writer as closed. A compute with a client port takes a shorter one, for its attached readers.
+//! This release takes no lease, since a pause that stops the clock would extend it. An older primary's lease
+//! ends within [`LEASE_DURATION`] of the next epoch's start, and before the log shows the writer as closed.
+//! A compute with a client port takes a shorter one. See `journal/design/read-leases.md`.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use porthold_core::{Deadline, LogStatus, LogWriter, Result, encode_epoch, lock_spinning};
+use porthold_core::{LogStatus, LogWriter, encode_epoch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::Compute;
 use crate::shared::Shared;
 use crate::uptime::Expiry;
 
-/// How long a new primary waits if the one that it replaced may [have a lease](Compute::has_lease).
+/// How long a new primary waits if the one that it replaced is embedded, and may be of a release with read leases.
 pub const LEASE_DURATION: Duration = Duration::from_millis(800);
-/// The same for a compute with a client port. Each failover from a running node takes this much longer,
-/// and its attached readers wait for the log once in this time (journal/design/sqlite-node-backend.md).
+/// The same for a compute with a client port. Each failover from a running node takes this much longer.
 const NODE_LEASE_DURATION: Duration = Duration::from_millis(50);
-/// The holder's lease is this much shorter, for the clocks' resolution and their different rates.
-const CLOCK_MARGIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Lease {
-    own_expiry: Expiry,
-    /// That of a compute with a client port.
-    node_expiry: Expiry,
     /// Bounds the leases of all epochs before that of the last status.
     earlier_expiry: Expiry,
 }
@@ -36,64 +28,7 @@ fn can_take_long_lease(status: &LogStatus) -> bool {
     status.epoch.0 > 0 && status.writer.as_ref().is_none_or(|writer| writer.address.is_none())
 }
 
-impl Compute {
-    /// Asks the log whether this compute is still the primary. If it is, its visible LSN includes
-    /// every commit acknowledged before the call, and its [lease](Self::has_lease) is renewed.
-    ///
-    /// # Errors
-    ///
-    /// `Timeout` if the log does not answer by the deadline.
-    pub async fn confirm_primary(&self, deadline: Deadline) -> Result<bool> {
-        let (shared, identity) = (&self.shared, &self.shared.config.identity);
-        shared.check_ready()?;
-        let requested_at = shared.uptime.read();
-        let inspect = |status: &LogStatus| {
-            (status.writer.as_ref() == Some(identity), status.is_writer_active)
-        };
-        let (is_writer, is_active) = shared.confirm_status(deadline, inspect).await?;
-        let is_primary = is_writer && shared.is_primary.load(Ordering::Acquire);
-        if is_primary && is_active && identity.address.is_none() {
-            shared.lease.own_expiry.extend_to(requested_at + LEASE_DURATION - CLOCK_MARGIN);
-        }
-        Ok(is_primary)
-    }
-
-    /// Returns whether the visible LSN is known to include every acknowledged commit, without a
-    /// request to the log.
-    ///
-    /// That holds for almost [`LEASE_DURATION`] after [`Self::confirm_primary`] on a primary whose
-    /// identity has no `address`, because every successor waits that long before it commits.
-    #[inline]
-    pub fn has_lease(&self) -> bool {
-        let shared = &*self.shared;
-        !shared.lease.own_expiry.get_remaining_time(&shared.uptime).is_zero()
-            && shared.is_primary.load(Ordering::Acquire)
-    }
-}
-
 impl Shared {
-    /// Renews the attached readers' lease by `status`, which was requested at `requested_at`.
-    pub fn renew_node_lease(&self, status: &LogStatus, requested_at: Duration) {
-        if self.config.is_attachable
-            && status.is_writer_active
-            && lock_spinning(&self.inbox).find_epoch(None) == Some(status.epoch)
-        {
-            let expiry = &self.lease.node_expiry;
-            expiry.extend_to(requested_at + NODE_LEASE_DURATION - CLOCK_MARGIN);
-            self.cache.publish_lease(|| expiry.get_remaining_time(&self.uptime));
-        }
-    }
-
-    /// Asks the log for a new lease if that of the attached readers has ended.
-    pub fn request_node_lease(&self) {
-        if self.config.is_attachable
-            && self.is_primary.load(Ordering::Relaxed)
-            && self.lease.node_expiry.get_remaining_time(&self.uptime).is_zero()
-        {
-            self.monitor.request_round();
-        }
-    }
-
     /// Accounts for the writers that were replaced between two consecutive statuses.
     pub fn track_replaced_writers(&self, previous: &LogStatus, status: &LogStatus) {
         // Nothing is known of a writer that neither status shows.

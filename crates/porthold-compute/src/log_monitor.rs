@@ -179,7 +179,6 @@ pub(crate) async fn run_log_monitor(shared: Arc<Shared>) {
                 shared.track_replaced_writers(&last_status.0, status);
                 *last_status = (status.clone(), None);
                 drop(last_status);
-                shared.renew_node_lease(status, sent_at);
                 let is_new_epoch = status.epoch != monitor.get_last_epoch();
                 if is_new_epoch {
                     monitor.last_epoch.store(status.epoch.0, Ordering::Release);

@@ -55,6 +55,8 @@ pub(crate) struct Shared {
     pub divergence: Arc<DivergenceLatch>,
     /// Mirrors `sequencer.is_some()`, for callers that must not block.
     pub is_primary: AtomicBool,
+    /// Set with `is_primary`, and cleared only by a resignation.
+    pub was_promoted: AtomicBool,
     /// Set from the opening of a writer until it is used or dropped.
     pub is_promoting: AtomicBool,
     pub is_replay_paused: AtomicBool,
@@ -224,14 +226,13 @@ impl Shared {
         lock_spinning(&self.inbox).open(sequencer.epoch);
         *guard = Some(sequencer);
         self.is_primary.store(true, Ordering::Release);
-        self.cache.publish_role(true);
+        self.was_promoted.store(true, Ordering::Release);
     }
 
     /// Closes the writer, discards the overlay and fails the commits in flight (invariant 7).
     pub fn close_sequencer(&self) {
         let mut guard = self.sequencer.lock();
         self.is_primary.store(false, Ordering::Release);
-        self.cache.publish_role(false);
         let mut inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
         let mut sequencer = guard.take();
         drop(guard);

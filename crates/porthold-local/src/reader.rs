@@ -95,13 +95,6 @@ impl Reader {
         self.channel.view.has_live_cache()
     }
 
-    /// Returns whether the next `Min` snapshot includes every commit acknowledged so far. On the
-    /// primary, a `Latest` snapshot makes that true for about 40 ms.
-    #[inline]
-    pub fn has_lease(&self) -> bool {
-        self.channel.view.has_lease()
-    }
-
     /// Sets the time limit of each later request.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.timeout = timeout;

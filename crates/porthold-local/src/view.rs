@@ -52,11 +52,6 @@ impl View {
         self.cache.as_ref().is_some_and(|cache| !cache.has_owner_exited())
     }
 
-    #[inline]
-    pub fn has_lease(&self) -> bool {
-        self.cache.as_ref().is_some_and(AttachedCache::has_lease)
-    }
-
     pub fn position(&self) -> LogPosition {
         self.position
     }

@@ -208,7 +208,6 @@ impl Drop for Handle {
             let mut primary_count = self.store.primary_count.lock();
             *primary_count -= 1;
             if *primary_count == 0 {
-                self.store.lease.release();
                 self.store.block_on(self.store.compute().resign(Deadline::now() + timeout));
             }
         }
@@ -327,10 +326,6 @@ fn open_attached_store(
 /// Catches up with the log, and checks that the file is the requested one and is readable.
 fn check_store(store: &Store, name: &str, options: &UriOptions) -> VfsResult<()> {
     store.check_name(name)?;
-    // The owner of a `Database` can promote its compute directly.
-    if !store.is_attached() && store.compute().get_status().is_primary {
-        store.lease.require();
-    }
     let timeout = options.connection.timeout;
     let mut reader = store.open_reader()?;
     let latest_lsn = reader.take_snapshot(Position::Latest, timeout)?;
@@ -346,14 +341,10 @@ fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> Vfs
     let (compute, deadline) = (store.compute(), Deadline::now() + timeout);
     let mut primary_count = (store.primary_count.try_lock_until(deadline.into_std()))
         .ok_or_else(|| store.create_timeout_error("role-change"))?;
-    store.lease.require();
     let result = match mode {
         OpenMode::TakeOver => store.block_on(compute.promote(deadline + LEASE_DURATION)),
         _ => store.block_on(compute.promote_if_vacant(deadline)),
     };
-    if result.is_err() && *primary_count == 0 {
-        store.lease.release();
-    }
     if let Err(Error::ReadOnly { .. }) = result {
         let status = compute.get_status().log;
         let writer = status.writer.map(|writer| writer.name).unwrap_or_default();

@@ -12,6 +12,7 @@ pub(crate) const SUPERBLOCK_PAGE: PageId = PageId(0);
 pub(crate) const BLOCK_BYTES: u64 = PAGE_SIZE as u64;
 pub(crate) const MAX_NAME_BYTES: usize = 64;
 
+const CHECKSUM_DIGIT_COUNT: usize = 8;
 const FORMAT: FileFormat = FileFormat { magic: SQLITE_MAGIC, version: 1 };
 const CHECKSUM_OFFSET: usize = FileFormat::HEADER_BYTES + size_of::<u64>() + MAX_NAME_BYTES;
 
@@ -47,14 +48,34 @@ pub(crate) fn derive_database_name(path: &str) -> String {
     };
     let components = directory.split('/').filter(|component| !["", "."].contains(component));
     let prefix: String = components.flat_map(|component| [component, "/"]).collect();
-    let checksum = format!("{:08x}/", compute_checksum(prefix.as_bytes()));
-    let mut names = [prefix, checksum].into_iter().map(|prefix| prefix + file_name);
-    names.find(|name| name.len() <= MAX_NAME_BYTES).unwrap_or_else(|| file_name.into())
+    if prefix.is_empty() || prefix.len() + file_name.len() <= MAX_NAME_BYTES {
+        return prefix + file_name;
+    }
+    format!("{:08x}/{file_name}", compute_checksum(prefix.as_bytes()))
 }
 
-/// Releases before 0.4.0 recorded no directory, so a recorded name without one matches in any.
+/// Returns whether `name` fits the superblock, apart from the checksum of its directory.
+pub(crate) fn is_valid_name(name: &str) -> bool {
+    let counted_part = match name.split_once('/') {
+        Some((checksum, file_name)) if checksum.len() == CHECKSUM_DIGIT_COUNT => file_name,
+        _ => name,
+    };
+    !name.is_empty() && counted_part.len() <= MAX_NAME_BYTES && !name.contains('\0')
+}
+
+/// Returns the form of `name` that a new superblock records. A checksum replaces an end that is too long.
+pub(crate) fn shorten_name(name: &str) -> Cow<'_, str> {
+    if name.len() <= MAX_NAME_BYTES {
+        return name.into();
+    }
+    let start = &name[..name.floor_char_boundary(MAX_NAME_BYTES - CHECKSUM_DIGIT_COUNT)];
+    format!("{start}{:08x}", compute_checksum(name.as_bytes())).into()
+}
+
+/// Releases before 0.4.0 recorded no directory, and 0.5.0 none with a long file name. So a recorded name
+/// without one matches in any.
 pub(crate) fn matches_name(recorded_name: &str, name: &str) -> bool {
-    name == recorded_name || name.rsplit('/').next() == Some(recorded_name)
+    shorten_name(name) == recorded_name || name.rsplit('/').next() == Some(recorded_name)
 }
 
 /// Returns the size and the recorded name of the file called `name`, or `None` in an unwritten cluster.
@@ -88,6 +109,22 @@ pub(crate) fn decode_superblock<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn long_file_name_matches_only_in_its_directory() {
+        for file_name in ["n".repeat(55), "n".repeat(56), "n".repeat(64), "ü".repeat(32)] {
+            let name = derive_database_name(&format!("/srv/production/{file_name}"));
+            let recorded_name = shorten_name(&name);
+            assert!(is_valid_name(&name) && recorded_name.len() <= MAX_NAME_BYTES, "{name}");
+            assert!(matches_name(&recorded_name, &name) && matches_name(&file_name, &name));
+            // `Database::get_uri` has the recorded name.
+            assert_eq!(derive_database_name(&recorded_name), recorded_name);
+            for other_path in [format!("/srv/staging/{file_name}"), file_name] {
+                assert!(!matches_name(&recorded_name, &derive_database_name(&other_path)));
+            }
+        }
+        assert!(!is_valid_name(&derive_database_name(&format!("a/{}", "n".repeat(65)))));
+    }
 
     #[test]
     fn rejects_every_damaged_byte() {

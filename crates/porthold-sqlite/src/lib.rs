@@ -31,7 +31,6 @@ mod export;
 mod fetch_buffer;
 mod ffi;
 mod layout;
-mod lease;
 mod options;
 // Public for its fuzz target and tests.
 #[doc(hidden)]

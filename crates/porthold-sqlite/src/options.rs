@@ -33,7 +33,8 @@ pub(crate) enum Location {
 pub(crate) struct ConnectionOptions {
     /// Where each read transaction starts.
     pub position: Position,
-    /// Whether reads on a replica node include every acknowledged commit, as those on the primary do.
+    /// Whether the URI has no `consistency`. A read then includes every acknowledged commit on a writable
+    /// connection through a node, and in the process of an embedded primary.
     pub follows_primary: bool,
     /// Bounds each wait for the cluster.
     pub timeout: Duration,
@@ -211,7 +212,6 @@ impl UriOptions {
         let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)))
             && get_value(&format!("{INHERITED_PREFIX}role")) != Some("replica");
         connection.is_read_only = !is_writable || lsn.is_some();
-        connection.follows_primary &= !connection.is_read_only;
         connection.position = lsn.map_or(connection.position, Position::At);
         let uses_tls = uses_tls.unwrap_or(true);
         Ok(Self { location, credentials_directory, uses_tls, mode, cache_size, connection })

@@ -54,6 +54,8 @@ impl ProcessToken {
 
     /// Records a snapshot at the log's end that was taken after `required_lsn` was returned.
     pub fn record_latest_snapshot(&self, required_lsn: Lsn) {
-        self.covered_lsn.fetch_max(required_lsn.0, Ordering::AcqRel);
+        if required_lsn.0 > self.covered_lsn.load(Ordering::Acquire) {
+            self.covered_lsn.fetch_max(required_lsn.0, Ordering::AcqRel);
+        }
     }
 }

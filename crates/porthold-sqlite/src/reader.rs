@@ -97,8 +97,46 @@ impl<'a> StoreReader<'a> {
         }
     }
 
+    /// Returns the result of `take_snapshot` for `position`. Unless that LSN is fixed, it includes all that
+    /// the process has read or committed. Every snapshot passes through here.
+    #[inline]
+    fn check_snapshot<E>(
+        &mut self,
+        mut position: Position,
+        mut take_snapshot: impl FnMut(&mut Self, Position) -> Result<Lsn, E>,
+    ) -> Result<Lsn, E> {
+        let process_token = &self.store.process_token;
+        let required_lsn = process_token.get_required_lsn();
+        let mut lsn = take_snapshot(self, position)?;
+        if matches!(position, Position::Min(_)) && lsn < required_lsn {
+            position = Position::Latest;
+            lsn = take_snapshot(self, position)?;
+        }
+        if matches!(position, Position::Latest) {
+            process_token.record_latest_snapshot(required_lsn);
+        }
+        process_token.advance_to(lsn);
+        Ok(lsn)
+    }
+
+    /// Returns an LSN of this store that covers all that the process has read or committed.
+    pub fn cover_process_token(&mut self, timeout: Duration) -> Result<Lsn> {
+        self.check_snapshot(Position::Min(Lsn(0)), |reader, position| match position {
+            Position::Min(_) => Ok(reader.get_visible_lsn()),
+            _ => reader.take_store_snapshot(position, timeout),
+        })
+    }
+
     #[inline]
     pub fn take_snapshot(&mut self, position: Position, timeout: Duration) -> Result<Lsn> {
+        self.check_snapshot(position, |reader, position| {
+            reader.take_store_snapshot(position, timeout)
+        })
+    }
+
+    /// Like [`Self::take_snapshot`], without regard to the process's other stores.
+    #[inline]
+    fn take_store_snapshot(&mut self, position: Position, timeout: Duration) -> Result<Lsn> {
         let lsn = match &mut self.source {
             Source::Embedded(compute) => match compute.try_snapshot(position)? {
                 Some(snapshot) => snapshot.lsn(),
@@ -111,12 +149,22 @@ impl<'a> StoreReader<'a> {
                 Ok(reader.snapshot(session, convert_position(position))?.lsn())
             })?,
         };
-        self.store.process_token.advance_to(lsn);
         Ok(lsn)
     }
 
     /// Like [`Self::take_snapshot`], but stops waiting once `check_cancellation` fails.
     pub fn take_snapshot_cancellable<E: From<Error>>(
+        &mut self,
+        position: Position,
+        timeout: Duration,
+        check_cancellation: impl Fn() -> Result<(), E>,
+    ) -> Result<Lsn, E> {
+        self.check_snapshot(position, |reader, position| {
+            reader.take_store_snapshot_cancellable(position, timeout, &check_cancellation)
+        })
+    }
+
+    fn take_store_snapshot_cancellable<E: From<Error>>(
         &mut self,
         position: Position,
         timeout: Duration,
@@ -145,41 +193,22 @@ impl<'a> StoreReader<'a> {
         Ok(snapshot.lsn())
     }
 
-    /// Returns the snapshot of a new read transaction. Unless its LSN is fixed, it includes all that
-    /// the process has read or committed.
+    /// Returns the snapshot of a new read transaction. No clock decides whether it must ask the log.
     #[inline]
     pub fn take_read_snapshot(&mut self, options: &ConnectionOptions) -> Result<Lsn> {
-        let required_lsn = self.store.process_token.get_required_lsn();
-        let lsn = self.take_store_snapshot(options)?;
-        if lsn >= required_lsn || !matches!(options.position, Position::Min(_)) {
-            return Ok(lsn);
-        }
-        let lsn = self.take_snapshot(Position::Latest, options.timeout)?;
-        self.store.process_token.record_latest_snapshot(required_lsn);
-        Ok(lsn)
-    }
-
-    /// Like [`Self::take_read_snapshot`], without regard to the process's other stores.
-    #[inline]
-    fn take_store_snapshot(&mut self, options: &ConnectionOptions) -> Result<Lsn> {
         let &ConnectionOptions { position, timeout, .. } = options;
-        // A node can lose the role at any time, and its writers' reads must not start to lag then.
-        if options.follows_primary
-            && let Source::Attached(attached) = &mut self.source
-            && !attached.get_reader().has_lease()
-        {
-            return self.take_snapshot(Position::Latest, timeout);
+        if !options.follows_primary || !matches!(position, Position::Min(_)) {
+            return self.take_snapshot(position, timeout);
         }
-        // Only the primary's own commits are visible as soon as they are acknowledged.
-        if let Position::Min(_) = position
-            && let Source::Embedded(compute) = self.source
-            && self.store.lease.is_required()
-            && !compute.has_lease()
-            && !self.store.block_on(compute.confirm_primary(Deadline::now() + timeout))?
-        {
-            self.take_snapshot(Position::Latest, timeout)?;
-        }
-        self.take_snapshot(position, timeout)
+        let needs_log_end = match self.source {
+            Source::Attached(_) => !options.is_read_only,
+            // Only the primary's own commits are visible as soon as they are acknowledged.
+            Source::Embedded(compute) => {
+                compute.was_promoted()
+                    && !self.store.block_on(compute.confirm_primary(Deadline::now() + timeout))?
+            }
+        };
+        self.take_snapshot(if needs_log_end { Position::Latest } else { position }, timeout)
     }
 
     /// Returns the snapshot at `lsn`, without waiting for commits that may never be made.
@@ -199,7 +228,7 @@ impl<'a> StoreReader<'a> {
             return compute.check_token(token);
         }
         if token <= self.get_visible_lsn() {
-            self.take_snapshot(Position::Min(token), timeout)?;
+            self.take_store_snapshot(Position::Min(token), timeout)?;
         }
         Ok(())
     }

@@ -13,8 +13,10 @@ use crate::database::run_outside_runtime;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::ForkGuard;
 use crate::ffi::SharedQueue;
-use crate::layout::{BLOCK_BYTES, MAX_NAME_BYTES, Superblock, decode_superblock, matches_name};
-use crate::lease::Lease;
+use crate::layout::{
+    BLOCK_BYTES, MAX_NAME_BYTES, Superblock, decode_superblock, is_valid_name, matches_name,
+    shorten_name,
+};
 use crate::process_token::ProcessToken;
 use crate::reader::StoreReader;
 use crate::snapshot_holder::SnapshotHolder;
@@ -28,13 +30,14 @@ const COMMIT_BYTES_PER_SECOND: u64 = 4 << 20;
 
 pub(crate) struct Store {
     name: String,
+    /// What a new superblock records of `name`.
+    short_name: String,
     /// The name in the superblock, once one has been read.
     recorded_name: OnceLock<String>,
     pub backend: Backend,
     pub snapshot_holder: SnapshotHolder,
     /// The number of open handles that asked for the primary role. Held across a change of role.
     pub primary_count: Mutex<usize>,
-    pub lease: Lease,
     pub process_token: ProcessToken,
     /// The queue of `porthold_execute`. Held while one is started.
     pub script_queue: Mutex<Weak<SharedQueue>>,
@@ -63,25 +66,25 @@ pub(crate) struct Version {
 
 impl Store {
     pub fn new(name: &str, backend: Backend, process_token: ProcessToken) -> Result<Self> {
-        if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains('\0') {
+        if !is_valid_name(name) {
             return Err(Error::Invalid(format!(
                 "the database name {name:?} must have 1 to {MAX_NAME_BYTES} bytes, none of them 0"
             )));
         }
         Ok(Self {
             name: name.into(),
+            short_name: shorten_name(name).into(),
             recorded_name: OnceLock::new(),
             backend,
             snapshot_holder: SnapshotHolder::default(),
             primary_count: Mutex::new(0),
-            lease: Lease::new(),
             process_token,
             script_queue: Mutex::default(),
         })
     }
 
     pub fn name(&self) -> &str {
-        self.recorded_name.get().unwrap_or(&self.name)
+        self.recorded_name.get().unwrap_or(&self.short_name)
     }
 
     pub fn open_reader(&self) -> Result<StoreReader<'_>> {

@@ -1,80 +1,70 @@
-"""Neither a replaced SQLite primary nor a replica past max_staleness reads stale data after its machine resumes from a suspend.
+"""After a pause that stops the machine's clock, SQLite returns the balance of a replaced primary.
 
-Linux stops CLOCK_MONOTONIC during a suspend, while CLOCK_BOOTTIME and the wall clock go on. The script stops the process, and
-a preloaded library subtracts that time from its CLOCK_MONOTONIC. The control only stops the process.
+A suspended virtual machine resumes with the clock that it had. Here the primary's node is stopped and
+replaced, and its reader continues in a forked child whose boot clock is set back by the pause. That
+child is in another time namespace than the node, so the C API must not give it a MIN snapshot either.
+
+--control: the clock is not set back.
 """
+
+import ctypes
+import math
 import os
-import signal
 import sqlite3
-import struct
-import subprocess
-import sys
 import time
+from pathlib import Path
 
 import cluster
 import support
+from sqlite_support import IS_CONTROL, connect_database, run_main
 
-SOURCE = """
-#define _GNU_SOURCE
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-static volatile long *suspended_ns;
-__attribute__((constructor)) static void map_offset(void) {
-    suspended_ns = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("SUSPEND_FILE"), O_RDONLY), 0);
-}
-int clock_gettime(clockid_t clock, struct timespec *value) {
-    int status = syscall(SYS_clock_gettime, clock, value);
-    if (suspended_ns && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_MONOTONIC_RAW)) {
-        long ns = value->tv_sec * 1000000000L + value->tv_nsec - *suspended_ns;
-        value->tv_sec = ns / 1000000000L, value->tv_nsec = ns % 1000000000L;
-    }
-    return status;
-}
-"""
+CLONE_NEWTIME = 0x80
+library = ctypes.CDLL(str(Path(cluster.BINARY).with_name("libporthold_ffi.so")))
 
 
-def read_after_suspend(role):
-    with cluster.Cluster("--replicas", 0, "--no-primary") as nodes:
-        for name in nodes.nodes:
-            nodes.start_node(name, "--create")
-        assert nodes.wait_ready(60) is not None
-        library, offset_path = f"{nodes.directory}/suspend.so", f"{nodes.directory}/suspended"
-        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SOURCE, text=True, check=True)
-        open(offset_path, "wb").write(bytes(8))
-        uri = f"file:bank?vfs=porthold&cluster={nodes.file}&timeout_ms=3000"
-        creator = sqlite3.connect(f"{uri}&role=primary", uri=True, isolation_level=None)
-        creator.execute("CREATE TABLE account AS SELECT 100 AS balance")
-        creator.close()
-        os.environ.update(LD_PRELOAD=library, SUSPEND_FILE=offset_path)
-        with support.start_sqlite_process(f"{uri}&role={role}") as reader:
-            del os.environ["LD_PRELOAD"]
-            assert support.execute_in_process(reader, "SELECT balance FROM account") == "[(100,)]"
-            cluster.pause_process(reader)
-            time.sleep(0.02)
-            start_ns = time.monotonic_ns()
-            try:
-                writer = sqlite3.connect(f"{uri}&role=primary&takeover=1", uri=True, isolation_level=None)
-                writer.execute("UPDATE account SET balance = 0")
-                writer.close()
-                # Without the log, only a reader that trusts its clock can answer.
-                support.kill_nodes(nodes, nodes.logs)
-                time.sleep(6)
-                print("SELECT balance FROM account", file=reader.stdin, flush=True)
-                if "--control" not in sys.argv:
-                    with open(offset_path, "r+b") as offset_file:
-                        offset_file.write(struct.pack("q", time.monotonic_ns() - start_ns))
-            finally:
-                reader.send_signal(signal.SIGCONT)
-            rows = reader.stdout.readline().strip()
-            reader.kill()
-    return rows
+def read_balance(connection: sqlite3.Connection) -> int | None:
+    try:
+        return connection.execute("SELECT balance FROM accounts").fetchall()[0][0]
+    except sqlite3.OperationalError:
+        return None
 
 
-support.load_extension()
-replies = [read_after_suspend(role) for role in ("primary", "replica")]
-print(f"expected two errors, 6 s after the last contact with the log; actual {replies}")
-sys.exit(not all(reply.startswith("error") for reply in replies))
+def has_min_snapshot(reader: ctypes.c_void_p) -> bool:
+    snapshot = ctypes.byref(ctypes.c_uint64())
+    return library.porthold_take_snapshot(reader, None, 0, ctypes.c_uint64(0), snapshot) == 0
+
+
+def fork_with_clock_offset(offset_seconds: int) -> int:
+    assert ctypes.CDLL(None).unshare(CLONE_NEWTIME) == 0, "cannot create a time namespace"
+    Path("/proc/self/timens_offsets").write_text(f"boottime {offset_seconds} 0")
+    return os.fork()
+
+
+def main() -> int:
+    with cluster.Cluster("--replicas", 1, "--candidates", 1, "--shards", 1).create() as nodes:
+        # A commit of this process would advance its session.
+        uri = f"file:bank?vfs=porthold&cluster={nodes.file}&node=replica-0&role=primary"
+        writer = support.start_sqlite_process(uri)
+        support.execute_in_process(writer, "CREATE TABLE accounts AS SELECT 100 AS balance")
+        connection = connect_database(nodes.file, "node=primary&role=primary&timeout_ms=2000")
+        reader = ctypes.c_void_p()
+        status = library.porthold_attach(nodes.file.encode(), b"primary", None, ctypes.byref(reader))
+        assert status == 0 and has_min_snapshot(reader), f"{status=}"
+        paused_at = time.monotonic()
+        assert [read_balance(connection) for _ in range(3)] == [100] * 3
+        cluster.pause_process(nodes.processes["primary"])
+        wait_s = cluster.wait_until(lambda: nodes.get_admin("replica-0", "/primary"), 30)
+        assert wait_s is not None, "no failover"
+        result = support.execute_in_process(writer, "UPDATE accounts SET balance = 0")
+        assert result == "[]", f"{result=}"
+        # The node's `max_staleness` of 5 s passes.
+        time.sleep(6)
+        pause_seconds = math.ceil(time.monotonic() - paused_at) + 1
+        if process_id := fork_with_clock_offset(0 if IS_CONTROL else -pause_seconds):
+            return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+        balance, has_snapshot = read_balance(connection), has_min_snapshot(reader)
+        print(f"expected: no result; actual: {balance=} {has_snapshot=}", flush=True)
+        os._exit(int(balance is not None or has_snapshot))
+
+
+run_main(main)

@@ -22,6 +22,27 @@ pub(crate) struct ControlHeader {
     pub(crate) max_frame_count: AtomicU64,
     /// Random, and different for each cache.
     pub(crate) cache_id: AtomicU64,
+    /// The list by which the kernel finds [`ControlBlock::owner_futex`]. No reader uses it.
+    pub(crate) robust_list: RobustList,
+}
+
+/// The kernel's `struct robust_list_head`, and its one entry. The list is circular.
+#[repr(C)]
+pub(crate) struct RobustList {
+    pub(crate) first_entry: AtomicU64,
+    /// From an entry to its futex.
+    pub(crate) futex_offset: AtomicU64,
+    pub(crate) pending_entry: AtomicU64,
+    pub(crate) entry: AtomicU64,
+}
+
+/// For how long `visible_lsn` counts as recent.
+#[repr(C)]
+pub(crate) struct Freshness {
+    /// A reading of the owner's `CLOCK_BOOTTIME`.
+    pub(crate) until_ns: AtomicU64,
+    /// The wall-clock time at which that clock was 0, by which a reader recognizes it.
+    pub(crate) clock_origin_ns: AtomicU64,
 }
 
 /// Only the cache's owner writes these. The block has a fixed layout and no pointer, so that it can be
@@ -56,13 +77,9 @@ pub(crate) struct ControlBlock {
     pub(crate) has_diverged: AtomicU8,
     /// The newest published LSN.
     pub(crate) visible_lsn: CacheAligned<AtomicU64>,
-    /// The reading of `CLOCK_BOOTTIME` until which `visible_lsn` counts as recent.
-    pub(crate) fresh_until_ns: CacheAligned<AtomicU64>,
+    pub(crate) freshness: CacheAligned<Freshness>,
+    /// The 256 bytes after it must stay zero in this layout version: a reader of 0.5.0 finds a lease there.
     pub(super) undo: UndoControl,
-    /// See [`Cache::publish_role`](crate::Cache::publish_role).
-    pub(crate) is_primary: CacheAligned<AtomicU8>,
-    /// The reading of `CLOCK_BOOTTIME` before which no other primary commits.
-    pub(crate) lease_until_ns: CacheAligned<AtomicU64>,
 }
 
 // SAFETY: every field consists of atomic integers, and nothing reads the padding.

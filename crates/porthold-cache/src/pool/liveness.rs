@@ -3,6 +3,9 @@
 //! A word of the control block is a robust futex that an idle thread holds. The kernel marks it when that
 //! thread dies, which is before the process loses its lock on the shared file. So no reader accepts a copy
 //! that overlaps a write by a later process, or damage to a file that has no owner.
+//!
+//! The kernel's list of such futexes is in the control block too. An out-of-memory kill frees a process's
+//! private memory before its threads exit, and spares only shared mappings.
 #![allow(unsafe_code)]
 
 use std::io;
@@ -10,17 +13,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
-use crate::frames::{ControlBlock, FrameTable};
+use crate::frames::{ControlBlock, FrameTable, RobustList};
 use crate::sync::fence;
 
-/// The kernel's `struct robust_list_head`. The list is circular, and each entry is one pointer.
-#[repr(C)]
-struct RobustListHead {
-    first_entry: usize,
-    /// From an entry to its futex.
-    futex_offset: isize,
-    pending_entry: usize,
-}
+/// The size of the kernel's `struct robust_list_head`.
+const LIST_HEAD_BYTES: usize = 3 * size_of::<u64>();
+
+const _: () = assert!(size_of::<usize>() == size_of::<u64>(), "`RobustList` holds pointers");
 
 /// Readers may use the frames until this is dropped, or the process dies.
 pub(super) struct LivenessGuard {
@@ -59,36 +58,31 @@ fn hold_futex(
     result_sender: &Sender<io::Result<()>>,
     stop_receiver: &Receiver<()>,
 ) {
-    let mut head = RobustListHead { first_entry: 0, futex_offset: 0, pending_entry: 0 };
-    let head_pointer = &raw mut head;
-    let entry = head_pointer.expose_provenance();
-    let entry_address = (&raw const entry).expose_provenance();
-    let futex_address = std::ptr::from_ref(&control.owner_futex).expose_provenance();
-    let futex_offset = futex_address.wrapping_sub(entry_address).cast_signed();
-    // SAFETY: `head` is a local variable that nothing borrows.
-    unsafe {
-        head_pointer.write(RobustListHead {
-            first_entry: entry_address,
-            futex_offset,
-            pending_entry: 0,
-        });
-    }
+    let list = &control.header.robust_list;
+    let entry_address = get_address(&list.entry);
+    list.first_entry.set(entry_address);
+    list.futex_offset.set(get_address(&control.owner_futex).wrapping_sub(entry_address));
+    list.pending_entry.set(0);
+    list.entry.set(get_address(list));
     control.owner_futex.set(rustix::thread::gettid().as_raw_pid().cast_unsigned());
     // SAFETY: the list and the futex stay valid until the second call. It replaces the C library's list
     // for this thread, which locks no robust mutex.
     unsafe {
-        let _ = result_sender.send(set_robust_list(head_pointer));
+        let _ = result_sender.send(set_robust_list(list));
         let _ = stop_receiver.recv();
         let _ = set_robust_list(std::ptr::null());
     }
 }
 
+fn get_address<T>(value: &T) -> u64 {
+    std::ptr::from_ref(value).expose_provenance() as u64
+}
+
 /// # Safety
 ///
 /// Unless it is null, `head` and its list must stay valid until the next call on this thread.
-unsafe fn set_robust_list(head: *const RobustListHead) -> io::Result<()> {
+unsafe fn set_robust_list(head: *const RobustList) -> io::Result<()> {
     // SAFETY: the kernel only stores the pointer, which it follows when the thread exits.
-    let result =
-        unsafe { libc::syscall(libc::SYS_set_robust_list, head, size_of::<RobustListHead>()) };
+    let result = unsafe { libc::syscall(libc::SYS_set_robust_list, head, LIST_HEAD_BYTES) };
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

@@ -1,10 +1,10 @@
-//! No successor commits while a replaced primary may read without asking the log.
+//! No successor commits while a replaced primary of an older release may read without asking the log.
 
 use std::time::Duration;
 
 use porthold_compute::StartRole;
 use porthold_core::{Epoch, Error};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::fixture::*;
 
@@ -76,22 +76,18 @@ async fn successor_skips_the_long_wait_for_a_writer_that_has_closed_or_has_a_cli
 }
 
 #[tokio::test(start_paused = true)]
-async fn lease_needs_a_recent_confirmation_of_an_active_embedded_primary() {
+async fn confirmation_fails_once_a_successor_has_the_role() {
     let cluster = Cluster::new();
     let primary = start_embedded_primary(&cluster).await;
-    let renew_lease = async |node: &Node| {
-        assert_eq!(node.confirm_primary(create_deadline()).await, Ok(true));
-        node.has_lease()
-    };
-    assert!(!primary.has_lease() && renew_lease(&primary).await);
-    sleep(EXPECTED_WAIT).await;
-    cluster.log.set_writer_active(false);
-    assert!(!renew_lease(&primary).await);
-    cluster.log.set_writer_active(true);
-    assert!(renew_lease(&primary).await);
+    let successor = cluster.start_replica().await;
+    assert_eq!(primary.confirm_primary(create_deadline()).await, Ok(true));
+    assert_eq!(successor.confirm_primary(create_deadline()).await, Ok(false));
+    assert!(!successor.was_promoted());
+    successor.promote(create_deadline()).await.unwrap();
+    assert_eq!(primary.confirm_primary(create_deadline()).await, Ok(false));
+    assert!(primary.was_promoted() && successor.was_promoted());
     primary.resign(create_deadline()).await;
-    assert!(!primary.has_lease());
-    assert!(!renew_lease(&cluster.start_primary().await).await);
+    assert!(!primary.was_promoted());
 }
 
 #[tokio::test(start_paused = true)]
@@ -102,16 +98,17 @@ async fn successor_waits_for_a_writer_that_reconnected_before_the_claim() {
     cluster.log.set_writer_active(false);
     let claims = &successor.log.gates().open_writer.requests;
     claims.hold_all();
-    let (promotion, ()) = tokio::join!(successor.promote(create_deadline()), async {
+    let (promotion, claimed_at) = tokio::join!(successor.promote(create_deadline()), async {
         let claim = claims.wait_for_held().await;
         cluster.log.set_writer_active(true);
-        assert!(primary.confirm_primary(create_deadline()).await.unwrap() && primary.has_lease());
+        assert!(primary.confirm_primary(create_deadline()).await.unwrap());
         primary.isolate();
         claim.release();
+        Instant::now()
     });
     promotion.unwrap();
     successor.run_commit("first", &[create_write(1, 1)]).await.unwrap();
-    assert!(!primary.has_lease());
+    assert!(claimed_at.elapsed() >= EXPECTED_WAIT);
 }
 
 #[tokio::test(start_paused = true)]

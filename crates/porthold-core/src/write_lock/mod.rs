@@ -164,6 +164,28 @@ pub trait WriteLock: Send {
     ///
     /// After any error they may have been discarded, so nothing read from them may be shown.
     fn wait_until_durable(&mut self, lsn: Lsn, timeout: Duration) -> Result<()>;
+
+    /// Checks that the last `grant` includes the session token `token`, which was durable before the
+    /// lock was requested. A replaced primary can still grant the lock, and has other records above its
+    /// durable ones.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`], after releasing the lock, if its primary does not confirm `token`.
+    fn confirm_grant(&mut self, grant: &LockGrant, token: Lsn, timeout: Duration) -> Result<()> {
+        let result = if token > grant.end_lsn {
+            Err(describe_discarded_changes(grant.end_lsn))
+        } else {
+            self.wait_until_durable(token, timeout)
+        };
+        result.map_err(|cause| {
+            self.release();
+            Error::Unavailable(format!(
+                "the write lock with generation={} does not include token={token}: {cause}",
+                grant.generation
+            ))
+        })
+    }
 }
 
 /// Returns the error of a commit whose hold `generation` ended before it was sequenced.

@@ -171,9 +171,13 @@ impl WriteLock for AttachedWriteLock {
         if self.replace_activity(Activity::Active) == Activity::Idle {
             self.channel.claim = Claim::None;
         }
+        self.channel.view.observe_position();
+        let seen_lsn = self.channel.view.position().lsn;
         let result = self.wait_for_grant(timeout);
         if let Ok(Some(start)) = result {
-            return Ok(Some(self.accept_grant(start)));
+            let grant = self.accept_grant(start);
+            self.confirm_grant(&grant, seen_lsn, self.timeout)?;
+            return Ok(Some(grant));
         }
         self.replace_activity(match self.channel.claim {
             Claim::None => Activity::Idle,

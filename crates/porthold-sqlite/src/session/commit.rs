@@ -224,7 +224,7 @@ impl Session<'_> {
             return Ok(());
         };
         let is_unchanged = changes.is_unchanged(writer.committed_size);
-        // An embedded primary's lease has proved that the reads were current.
+        // An embedded primary has confirmed its role as the transaction began.
         if is_unchanged && !self.store.is_attached() {
             self.release_lock();
             return Ok(self.wait_for_base()?);

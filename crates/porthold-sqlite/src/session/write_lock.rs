@@ -28,7 +28,7 @@ impl Session<'_> {
     }
 
     /// Waits as the start of a read transaction does, so that a deposed primary returns no old result.
-    pub fn check_lease(&mut self) -> Result<()> {
+    pub fn catch_up(&mut self) -> Result<()> {
         let reader = self.reader.get_mut();
         reader.take_read_snapshot(&self.options).map(drop)
     }
@@ -56,7 +56,7 @@ impl Session<'_> {
         let mut outage_start = None;
         loop {
             self.store.check_running()?;
-            match self.get_lock().acquire(timeout) {
+            match self.acquire_current_grant(timeout) {
                 Err(Error::Unavailable(_))
                     if outage_start.get_or_insert_with(Instant::now).elapsed()
                         < self.options.timeout =>
@@ -73,6 +73,15 @@ impl Session<'_> {
         }
     }
 
+    /// Returns only a grant that includes all that the process has read or committed.
+    fn acquire_current_grant(&mut self, timeout: Duration) -> Result<Option<LockGrant>> {
+        let request_timeout = self.options.timeout;
+        let token = self.reader.get_mut().cover_process_token(request_timeout)?;
+        let Some(grant) = self.get_lock().acquire(timeout)? else { return Ok(None) };
+        self.get_lock().confirm_grant(&grant, token, request_timeout)?;
+        Ok(Some(grant))
+    }
+
     fn create_lock(&mut self) -> Result<Box<dyn WriteLock>> {
         match &mut self.reader.get_mut().source {
             Source::Embedded(compute) => Ok(Box::new(EmbeddedWriteLock::new(compute))),
@@ -86,7 +95,6 @@ impl Session<'_> {
 
     /// Makes the view that of `grant`. Fails if an open read transaction has another.
     fn begin_hold(&mut self, grant: LockGrant) -> VfsResult<()> {
-        self.store.lease.require();
         let Version { view, commit_lsn } = self.read_granted_version(&grant)?;
         // Above `durable_lsn`, an LSN of a deposed primary can equal one of its successor.
         let is_durable = view.pending_changes.is_none() || commit_lsn <= grant.durable_lsn;
@@ -112,7 +120,7 @@ impl Session<'_> {
         let lsn = grant.snapshot_lsn;
         let mut superblock = [0; _];
         let whole_range = 0..superblock.len();
-        reader.take_snapshot(Position::Min(lsn), timeout)?;
+        reader.take_snapshot(Position::At(lsn), timeout)?;
         if grant.changes.find_last_change(lsn, SUPERBLOCK_PAGE).is_none() {
             return reader.read_version(lsn, timeout);
         }

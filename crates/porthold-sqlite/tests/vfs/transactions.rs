@@ -147,12 +147,24 @@ fn primary_that_has_not_heard_from_the_log_reads_no_old_value() {
     let _writer = old.create_accounts(10);
     let reader = old.try_connect("&timeout_ms=2000").unwrap();
     old.log.gates().status.requests.hold_all();
-    // The log reports a writer as inactive after this much silence.
-    thread::sleep(Duration::from_secs(1));
     cluster.start_primary().connect().execute_batch(DEPOSIT).unwrap();
     assert_fails(&reader, "SELECT * FROM accounts", SQLITE_IOERR_LOCK);
     old.log.gates().status.requests.open();
     assert_eq!(get_total(&reader), 1_001);
+}
+
+#[test]
+fn primary_asks_the_log_for_every_read_except_with_session_consistency() {
+    let cluster = Cluster::new();
+    cluster.start_primary().create_accounts(10);
+    let node = cluster.start_replica();
+    let [reader, session_reader] = ["&timeout_ms=2000", "&consistency=session"]
+        .map(|parameters| node.try_connect(parameters).unwrap());
+    let primary = node.promote();
+    assert_eq!(get_total(&reader), 1_000);
+    primary.log.gates().status.requests.hold_all();
+    assert_eq!(get_total(&session_reader), 1_000);
+    assert_fails(&reader, "SELECT * FROM accounts", SQLITE_IOERR_LOCK);
 }
 
 #[test]
@@ -161,8 +173,6 @@ fn replaced_primary_reads_every_commit_of_its_successor() {
     let old = cluster.start_primary();
     let reader = old.create_accounts(10);
     let successor = cluster.start_primary().connect();
-    // The lease expires.
-    thread::sleep(Duration::from_secs(1));
     let short_timeout = old.try_connect("&timeout_ms=2000").unwrap();
     assert_eq!(get_total(&reader), 1_000);
     old.database.compute().set_replay_paused(true);

@@ -187,7 +187,7 @@ fn allow_pending_rows(file: &mut OpenFile, schema_version: i64) -> VfsResult<()>
 /// Waits for the write lock, for at most the connection's `timeout_ms`.
 fn reserve_write_lock(call: &Call<'_>) -> Result<()> {
     let deadline = Instant::now() + call.options.timeout;
-    call.with_file(|file| file.session.check_lease())?;
+    call.with_file(|file| file.session.catch_up())?;
     loop {
         call.check_interrupt()?;
         let timeout = deadline.saturating_duration_since(Instant::now());
