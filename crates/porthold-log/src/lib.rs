@@ -13,6 +13,7 @@ mod metrics;
 mod node;
 mod observations;
 mod options;
+mod page_copies;
 mod restore;
 mod retention_clock;
 mod service;

@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use porthold_config::Role;
 use porthold_core::{Lsn, Result};
 use porthold_server::run_in_time_slices;
 
@@ -113,10 +112,9 @@ fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
         }
     }
     let shard_lsns = (0..shared.cluster.shard_count).map(|shard| {
-        let nodes = shared.cluster.list_nodes(Role::Page).filter(|node| node.shard == Some(shard));
-        let copies = nodes.map(|node| {
-            let is_up = shared.observations.measure_silence(&node.name) < COPY_TIMEOUT;
-            (reports.get(&node.name).copied(), is_up)
+        let copies = shared.page_copies.list_copies(shard).into_iter().map(|name| {
+            let is_up = shared.observations.measure_silence(&name) < COPY_TIMEOUT;
+            (reports.get(&name).copied(), is_up)
         });
         find_shard_lsn(copies.collect())
     });

@@ -110,6 +110,7 @@ pub async fn start_node_with_options(
         current_at: Default::default(),
         contact: Default::default(),
         durable_reports: Default::default(),
+        page_copies: Default::default(),
         archive_index: Default::default(),
         dated_id_index: Default::default(),
         undated_id_bytes: Default::default(),
@@ -125,6 +126,7 @@ pub async fn start_node_with_options(
         stop: Default::default(),
         threads: Default::default(),
     });
+    shared.page_copies.add_nodes(&shared.cluster.nodes);
     shared.merge_manifest(&manifest);
     let page_reads = service::create_page_read_server(&shared);
     let routes = service::create_routes(&shared);
@@ -207,6 +209,10 @@ async fn run_node(
 }
 
 impl Node for LogNode {
+    fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
+        self.shared.page_copies.add_nodes(nodes);
+    }
+
     fn get_status(&self) -> NodeStatus {
         let shared = &self.shared;
         let state = match (shared.failure.get(), shared.get_consensus()) {

@@ -152,7 +152,7 @@ impl Shared {
         } else if is_trusted {
             // In this order, so that recovery sees the LSN of every node that has reported.
             self.add_evidence(additions);
-            if self.cluster.nodes.iter().any(|node| node.name == client) {
+            if self.cluster.find_node(&client).is_some() || self.page_copies.contains(&client) {
                 self.observations.reported_at.lock().insert(client.clone(), Instant::now());
                 let mut reports = self.observations.reports.lock();
                 reports.insert(

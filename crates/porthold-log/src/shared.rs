@@ -21,6 +21,7 @@ use crate::flow_control::FlowControl;
 use crate::index::PageIndex;
 use crate::metrics::SyncTimer;
 use crate::observations::Observations;
+use crate::page_copies::PageCopies;
 use crate::retention_clock::RetentionClocks;
 use crate::service::ShardCache;
 use crate::storage::Storage;
@@ -71,6 +72,7 @@ pub(crate) struct Shared {
     pub contact: LastContact,
     /// What each page node has reported since this node started.
     pub durable_reports: Mutex<BTreeMap<String, Lsn>>,
+    pub page_copies: PageCopies,
     pub retention_clocks: Mutex<RetentionClocks>,
     /// The LSN of a commit that is at least `retention` old.
     pub expired_commit_lsn: AtomicU64,

@@ -82,6 +82,7 @@ async fn start_page_node(
     let routes = Routes::new(PageListingServer::new(PageLister(store.clone())))
         .add_service(RunTransferServer::new(RunSender(store.clone())));
     let shared = Arc::new(Shared {
+        nodes: cluster.nodes.clone().into(),
         cluster,
         name: node.name,
         shard,
@@ -151,6 +152,17 @@ impl Node for PageNode {
             &shared.rebuild_count,
         );
         registry
+    }
+
+    fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
+        let mut known_nodes = self.shared.nodes.lock();
+        for node in nodes {
+            // The transport redirects the addresses of the nodes that this process started with.
+            if self.shared.cluster.find_node(&node.name).is_none() {
+                known_nodes.retain(|known| known.name != node.name);
+                known_nodes.push(node.clone());
+            }
+        }
     }
 
     fn get_status(&self) -> NodeStatus {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::{Mutex, RwLock};
 use porthold_client::LogClient;
-use porthold_config::{ClusterConfig, NodeConfig, Role};
+use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::metrics::LagMeter;
 use porthold_core::{Incarnation, LogService, Result};
 use porthold_net::Transport;
@@ -34,6 +34,8 @@ impl CurrentStore {
 
 pub(crate) struct Shared {
     pub cluster: Arc<ClusterConfig>,
+    /// The nodes of `cluster`, and those that a reload of its file has added.
+    pub nodes: Mutex<Vec<NodeConfig>>,
     pub name: String,
     pub shard: u32,
     pub data_directory: PathBuf,
@@ -63,9 +65,9 @@ pub(crate) struct Shared {
 
 impl Shared {
     /// Returns the other copies of this node's shard.
-    pub fn list_peers(&self) -> impl Iterator<Item = &NodeConfig> {
+    pub fn list_peers(&self) -> Vec<NodeConfig> {
         let is_peer = |node: &&NodeConfig| node.shard == Some(self.shard) && node.name != self.name;
-        self.cluster.list_nodes(Role::Page).filter(is_peer)
+        self.nodes.lock().iter().filter(is_peer).cloned().collect()
     }
 
     /// Returns whether flushes fail, or ingest waits for merges that do.

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_client::ReadClient;
+use porthold_config::NodeConfig;
 use porthold_core::{
     Error, ImageRequest, LogPosition, LogStatus, Lsn, PageId, PageRequest, Priority, Result,
     compute_checksum,
@@ -204,7 +205,7 @@ async fn wait_until_caught_up(shared: &Shared, store: &Store) {
         let transport = shared.transport.clone().with_workers(Default::default());
         // The only copy of a shard has no client.
         let Ok(peers) =
-            ReadClient::new(&shared.cluster, shared.list_peers(), &transport, check_history)
+            ReadClient::new(&shared.cluster, shared.list_peers().iter(), &transport, check_history)
         else {
             return std::future::pending().await;
         };
@@ -246,9 +247,12 @@ async fn has_history_of_peer(
 /// aside proves intact.
 async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
     tracing::warn!(%log_start_lsn, "the log starts after this node's data: copying from a peer");
-    let nodes = Vec::from_iter(shared.list_peers());
     let seed = compute_checksum(shared.name.as_bytes()).into();
-    let peers = Failover::new(EndpointSet::new(nodes.iter().map(|it| &it.name), seed), nodes.len());
+    let create_failover = |nodes: &[NodeConfig]| {
+        Failover::new(EndpointSet::new(nodes.iter().map(|it| &it.name), seed), nodes.len())
+    };
+    let mut nodes = shared.list_peers();
+    let mut peers = create_failover(&nodes);
     let (mut last_errors, mut needs_verification) = (None, false);
     let mut corrupt_paths = BTreeSet::new();
     loop {
@@ -258,6 +262,11 @@ async fn rebuild_from_peer(shared: &Arc<Shared>, log_start_lsn: Lsn) {
             run_blocking(move || (store.restore_runs(&mut corrupt_paths), corrupt_paths)).await;
         if has_restored == Ok(true) {
             return reopen_store(shared).await;
+        }
+        let current_nodes = shared.list_peers();
+        if current_nodes != nodes {
+            peers = create_failover(&current_nodes);
+            nodes = current_nodes;
         }
         let mut errors = Vec::new();
         let indexes = peers.lock_endpoints().rank_endpoints(Instant::now());

@@ -324,7 +324,10 @@ impl LogService for LogClient {
 
     fn report_durable_position(&self, node: &str, position: LogPosition) {
         self.nodes.observation.observe_durable_position(position);
-        self.nodes.report.lock().durable_lsns.insert(node.into(), position.lsn.0);
+        let shard = self.nodes.cluster.find_node(node).and_then(|node| node.shard);
+        let mut report = self.nodes.report.lock();
+        report.shards.extend(shard.map(|shard| (node.into(), shard)));
+        report.durable_lsns.insert(node.into(), position.lsn.0);
         self.nodes.has_report.set(()).ok();
     }
 }

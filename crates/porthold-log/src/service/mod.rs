@@ -21,7 +21,6 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use porthold_config::Role;
 use porthold_core::{Error, Lsn, Result, Shard, SnapshotHolds};
 use porthold_protocol::log_codec::{Packet, PacketReader};
 use porthold_protocol::wire::log_peer_server::LogPeerServer;
@@ -168,8 +167,8 @@ impl LogService {
     async fn record_report(&self, request: LogRequest) -> Result<()> {
         let (shared, report) = (&self.shared, request.report.clone().unwrap_or_default());
         for name in report.durable_lsns.keys() {
-            let node = shared.cluster.list_nodes(Role::Page).find(|node| node.name == *name);
-            let Some(shard) = node.and_then(|node| node.shard) else {
+            let shard = report.shards.get(name).filter(|it| **it < shared.cluster.shard_count);
+            let Some(shard) = shared.page_copies.register_copy(name, shard.copied()) else {
                 return Err(Error::Invalid(format!("{name:?} is not a page node")));
             };
             if report.is_serving {
