@@ -45,6 +45,11 @@ class Deployment:
         self.directory = directory
         self.old_binary: Path = options.target_directory.resolve() / "porthold"
         self.new_binary = self.old_binary.with_name("porthold-next")
+        # `porthold-next` raises the manifest's version, and this release keeps it.
+        self.manifest_increment = 1
+        if options.previous:
+            self.old_binary, self.new_binary = options.previous.resolve(), self.old_binary
+            self.manifest_increment = 0
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         self.run_command(
@@ -230,7 +235,7 @@ def change_everything(deployment: Deployment, wait_for_load: Callable[[], None])
     deployment.wait_until_current()
     # Every connection is opened again, with the new message and the new credentials.
     deployment.replace_nodes(new_binary, wait_for_load)
-    deployment.assert_versions(old_version + 1, manifest_version + 1)
+    deployment.assert_versions(old_version + 1, manifest_version + deployment.manifest_increment)
     nodes = json.loads(deployment.run_command(old_binary, "status --json"))["nodes"]
     assert {node["state"] for node in nodes} == {"incompatible"}
 
@@ -269,6 +274,7 @@ def check_reports(reports: list[dict[str, Any]]) -> None:
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("target_directory", type=Path, help="holds porthold and porthold-next")
+    parser.add_argument("--previous", type=Path, help="upgrade this released binary to porthold")
     parser.add_argument("--replicas", type=int, default=2)
     parser.add_argument("--cache-size", default="128MiB")
     parser.add_argument("--commit-rate", type=int, default=200)

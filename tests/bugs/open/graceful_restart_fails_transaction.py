@@ -1,4 +1,4 @@
-"""rqlite/rqlite 1132: a graceful restart of a node that is not the leader fails its clients' requests.
+"""A graceful restart of a replica fails the SQL write transaction that is open through it.
 
 A write transaction of 300 ms runs through a replica, which gets SIGTERM and starts again. The primary
 keeps its role. The manual says that transactions outlast a restart of the node, so the COMMIT must

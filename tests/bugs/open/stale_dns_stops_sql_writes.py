@@ -1,4 +1,4 @@
-"""superfly/litefs 76: a restarted node takes its own address for the primary's, and connects to itself.
+"""After the primary's name has resolved to another compute, SQL writes through replicas fail until they restart.
 
 The primary and a replica restart on each other's IP addresses. DNS is correct 4 s later. Then every
 compute must forward commits and SQL writes. --control: they restart on unused addresses.
