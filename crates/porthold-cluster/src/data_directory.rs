@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -224,6 +225,12 @@ impl DataDirectory {
         }
         let role_directory = self.path.join(ROLE_DIRECTORY);
         fs::create_dir_all(&role_directory).describe("create", &role_directory)?;
+        // The umask covers only new files, and a node also appends to those of a copied directory.
+        if let Err(error) = fs::set_permissions(&role_directory, fs::Permissions::from_mode(0o700))
+        {
+            let path = role_directory.display();
+            tracing::warn!(%error, %path, "cannot close the directory to other users");
+        }
         if !self.has_identity {
             write_file(&self.path.join(IDENTITY_FILE), &self.identity, true)?;
         }

@@ -119,6 +119,8 @@ pub(crate) struct ClientObservation {
     pub position: LogPosition,
     /// Whether `position` is from an earlier process, so that the client can start cold.
     pub is_saved: bool,
+    /// Whether the client has the read-write token. Nothing that another reports may affect commits.
+    pub is_trusted: bool,
 }
 
 /// Explains that a log which ends at `end_lsn` lacks the records that were seen at `observed_lsn`.
@@ -161,7 +163,7 @@ impl Shared {
                 );
             }
         }
-        ClientObservation { client, position, is_saved }
+        ClientObservation { client, position, is_saved, is_trusted }
     }
 
     fn add_evidence(&self, additions: [Evidence; 2]) {

@@ -24,6 +24,8 @@ use crate::{Access, ConnectionPermit, Stream, Transport};
 /// The first byte of a framed connection. HTTP/2 starts with `P`.
 pub(crate) const FRAMED_MARKER: u8 = 0;
 const HANDSHAKE_CODEC: FrameCodec = FrameCodec { max_body_bytes: 4096 };
+/// The two buffers of a new connection. A service whose frames are larger charges for those.
+const INITIAL_BUFFER_BYTES: usize = 16 << 10;
 
 /// An authenticated connection to or from a node of one database. One task must drive both directions.
 pub type FramedConnection = Framed<PeerStream, FrameCodec>;
@@ -140,6 +142,7 @@ impl Transport {
         services: &[FramedService],
         required_access: Access,
     ) -> Result<()> {
+        let _buffers = stream.get_memory_account().charge(INITIAL_BUFFER_BYTES)?;
         let mut connection = Framed::new(stream, HANDSHAKE_CODEC);
         let hello = read_frame(&mut connection).await?;
         let outcome = self.admit_client(&hello, connection.get_ref(), services, required_access);
@@ -183,7 +186,7 @@ impl Transport {
         let identity = service.identity;
         check_database(database, identity.database)?;
         check_incarnation(Incarnation(u64::from_le_bytes(*incarnation)), identity.incarnation)?;
-        stream.establish(access == Access::ReadWrite && *is_node == 1)?;
+        stream.establish(access, *is_node == 1)?;
         Ok(service)
     }
 }

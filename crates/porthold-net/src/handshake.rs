@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 
+use rustls::HandshakeKind;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 
@@ -10,6 +11,9 @@ use crate::tls::Handshake;
 use crate::{
     ConnectionPermit, Credentials, Socket, Stream, TlsSession, TlsStream, configure_socket,
 };
+
+/// The keys of a session, and a partial record.
+const SESSION_BYTES: usize = 16 << 10;
 
 impl Credentials {
     /// Completes the server side of a connection, with TLS if the cluster uses it.
@@ -54,10 +58,18 @@ async fn exchange_flights(
     socket: &mut TcpStream,
     permit: &ConnectionPermit,
 ) -> io::Result<Box<TlsSession>> {
+    let mut input_bytes = 0;
     while handshake.get_state().is_handshaking() {
         handshake.receive_input(socket).await?;
+        let added_bytes = handshake.measure_input().saturating_sub(input_bytes);
+        permit.charge_buffers(added_bytes).map_err(io::Error::other)?;
+        input_bytes += added_bytes;
         let outcome;
-        if handshake.get_state().negotiated_key_exchange_group().is_some() {
+        // A resumed TLS 1.2 handshake has no key exchange.
+        let state = handshake.get_state();
+        if state.negotiated_key_exchange_group().is_some()
+            || state.handshake_kind() == Some(HandshakeKind::Resumed)
+        {
             outcome = handshake.process_input();
         } else {
             let turn = permit.wait_for_handshake_turn().await;
@@ -74,6 +86,7 @@ async fn exchange_flights(
         handshake.send_flight(socket).await?;
         outcome?;
     }
+    permit.charge_buffers(SESSION_BYTES).map_err(io::Error::other)?;
     handshake.into_session()
 }
 

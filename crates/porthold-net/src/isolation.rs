@@ -13,10 +13,9 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tonic::transport::server::Connected;
 
 use crate::server::establish_permit;
-use crate::{ConnectionPermit, Stream, VersionMismatch};
+use crate::{Access, ConnectionPermit, MemoryAccount, Stream, VersionMismatch};
 
 /// Whether the process is isolated.
 #[derive(Debug, Default)]
@@ -95,8 +94,17 @@ impl PeerStream {
     }
 
     /// Marks an accepted connection as authenticated, or fails if its port is full.
-    pub(crate) fn establish(&self, is_node: bool) -> Result<()> {
-        self.permit.as_ref().map_or(Ok(()), |permit| establish_permit(permit, is_node))
+    pub(crate) fn establish(&self, access: Access, is_node: bool) -> Result<()> {
+        self.permit.as_ref().map_or(Ok(()), |permit| establish_permit(permit, access, is_node))
+    }
+
+    pub(crate) fn downgrade_permit(&self) -> Weak<ConnectionPermit> {
+        self.permit.as_ref().map_or_else(Weak::new, Arc::downgrade)
+    }
+
+    /// Returns the account to which a server charges what it holds for this connection.
+    pub fn get_memory_account(&self) -> MemoryAccount {
+        self.permit.as_ref().map(|permit| permit.get_memory_account().clone()).unwrap_or_default()
     }
 
     /// Keeps the kernel from queueing much more than `bytes` that it cannot send yet, so that a
@@ -154,15 +162,6 @@ impl PeerStream {
         let address = self.get_socket().peer_addr();
         let peer = address.map_or("a peer".into(), |address| address.to_string());
         Err(io::Error::other(VersionMismatch::record_refusal(&peer, self.peer_versions)))
-    }
-}
-
-impl Connected for PeerStream {
-    /// Weak, because a request can outlive its connection.
-    type ConnectInfo = Weak<ConnectionPermit>;
-
-    fn connect_info(&self) -> Self::ConnectInfo {
-        self.permit.as_ref().map_or_else(Weak::new, Arc::downgrade)
     }
 }
 

@@ -7,11 +7,13 @@ mod delay;
 mod descriptors;
 mod dialer;
 mod framed;
+mod grpc_memory;
 mod handshake;
 mod io_uring;
 mod isolation;
 mod keepalive;
 mod listener;
+mod memory;
 mod negotiation;
 mod polling;
 mod server;
@@ -36,9 +38,10 @@ pub use keepalive::KEEPALIVE_TIMEOUT;
 pub use listener::{
     Accept, ConnectionLimits, ConnectionPermit, ConnectionTable, Listener, PeerKind, PortFull,
 };
+pub use memory::{MAX_SMALL_REPLY_BYTES, MemoryAccount, MemoryCharge, MemoryLimits};
 pub use negotiation::{OUTDATED_CONNECTIONS_METRIC, VersionMismatch};
 pub use polling::PollingTrigger;
-pub use server::require_write_access;
+pub use server::{get_connection_id, require_write_access};
 pub use socket::Socket;
 pub use stream::{Stream, configure_socket, convert_unix_stream};
 pub use timer::{LazyTimer, Timer};

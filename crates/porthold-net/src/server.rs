@@ -1,9 +1,11 @@
 //! The server side of the connections between nodes.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::stream::{Stream, StreamExt};
 use porthold_core::metrics::Registry;
 use porthold_core::{Error, Result};
@@ -12,19 +14,25 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
-use tonic::service::{InterceptorLayer, Routes};
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::service::Routes;
 use tonic::transport::Server;
+use tonic::transport::server::Connected;
 use tonic::{Request, Status};
+use tower::layer::layer_fn;
+use tower::{Service, service_fn};
 
 use crate::clock::ClockService;
 use crate::framed::{FRAMED_MARKER, FramedService};
+use crate::grpc_memory::{MeteredStream, buffer_request_body};
 use crate::isolation::PeerStream;
 use crate::keepalive::KeepaliveStream;
 use crate::negotiation::negotiate_version;
 use crate::transport::{MAX_FRAME_BYTES, WINDOW_BYTES};
 use crate::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, DescriptorBudget,
-    Listener, PeerKind, TrafficClass, Transport,
+    Listener, MemoryLimits, PeerKind, TrafficClass, Transport,
 };
 use porthold_protocol::wire::clock_server::ClockServer;
 use porthold_protocol::wire::encode_status;
@@ -46,6 +54,11 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_UNSENT_BULK_BYTES: u32 = 128 << 10;
 /// Marks a call from a node. It counts only together with the read-write token.
 pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";
+/// Limits a call to the access of the read-only token. A node sets it for a client that has only that.
+pub(crate) const READ_ONLY_HEADER: &str = "porthold-read-only";
+
+#[derive(Clone, Copy)]
+struct ConnectionId(u64);
 
 /// The connections of a process's gRPC port.
 #[derive(Clone, Debug)]
@@ -59,7 +72,9 @@ impl ServerPort {
     /// Clients get half of the port, so that those that leak connections never keep out a node.
     pub(crate) fn new(budget: DescriptorBudget) -> Self {
         let capacity = budget.port_connections;
-        let limits = ConnectionLimits::new(capacity).limit_clients(capacity / 2);
+        let limits = ConnectionLimits::new(capacity)
+            .limit_clients(capacity / 2)
+            .limit_memory(MemoryLimits::SERVICE_PORT);
         Self { budget, connections: ConnectionTable::new(limits), has_urgent_priority: false }
     }
 }
@@ -80,6 +95,11 @@ pub fn require_write_access<T>(request: &Request<T>) -> Result<(), Status> {
         Some(Access::ReadWrite) => Ok(()),
         _ => Err(Status::permission_denied("the call requires the read-write token")),
     }
+}
+
+/// Returns the number on its port of the connection on which [`Transport::serve`] accepted a call.
+pub fn get_connection_id<T>(request: &Request<T>) -> Option<u64> {
+    request.extensions().get().map(|&ConnectionId(id)| id)
 }
 
 impl Transport {
@@ -168,11 +188,15 @@ impl Transport {
                     });
                     None
                 }
-                stream => Some(io::Result::Ok(KeepaliveStream::new(stream))),
+                stream => {
+                    MeteredStream::new(stream).ok().map(KeepaliveStream::new).map(io::Result::Ok)
+                }
             })
         });
-        let credentials = self.credentials().clone();
-        let authenticate = move |request| admit_call(&credentials, request);
+        let admit_calls = layer_fn(|mut routes| {
+            let credentials = self.credentials().clone();
+            service_fn(move |request| serve_call(&credentials, &mut routes, request))
+        });
         Server::builder()
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES)
@@ -180,7 +204,7 @@ impl Transport {
             .http2_max_pending_accept_reset_streams(Some(MAX_UNACCEPTED_RESETS))
             .http2_max_local_error_reset_streams(Some(MAX_ERROR_RESETS))
             .max_concurrent_streams(MAX_STREAMS)
-            .layer(InterceptorLayer::new(authenticate))
+            .layer(admit_calls)
             .add_routes(routes)
             .serve_with_incoming(incoming)
             .await
@@ -208,22 +232,61 @@ impl Transport {
     }
 }
 
-pub(crate) fn establish_permit(permit: &ConnectionPermit, is_node: bool) -> Result<()> {
-    let kind = if is_node { PeerKind::Node } else { PeerKind::Client };
+/// `is_node` is the peer's own claim, which counts only together with the read-write token.
+pub(crate) fn establish_permit(
+    permit: &ConnectionPermit,
+    access: Access,
+    is_node: bool,
+) -> Result<()> {
+    let kind = match access {
+        Access::ReadOnly => PeerKind::Reader,
+        Access::ReadWrite if is_node => PeerKind::Node,
+        Access::ReadWrite => PeerKind::Client,
+    };
     permit.establish(kind).map_err(|full| Error::Unavailable(full.to_string()))
 }
 
+/// Admits or refuses a call. Either is charged to its connection.
+fn serve_call(
+    credentials: &Credentials,
+    routes: &mut Routes,
+    mut request: http::Request<Body>,
+) -> BoxFuture<'static, Result<http::Response<Body>, Infallible>> {
+    let (permit, memory): <MeteredStream as Connected>::ConnectInfo =
+        request.extensions_mut().remove().expect("tonic adds the connection's `ConnectInfo`");
+    let refuse = |status: Status| std::future::ready(Ok(status.into_http()));
+    let call = match admit_call(credentials, &permit, &mut request) {
+        // The routes are always ready.
+        Ok(()) => memory.meter_call(request, |request| routes.call(request)),
+        Err(status) => memory.meter_call(request, |_| refuse(status)),
+    };
+    call.unwrap_or_else(|error| Box::pin(refuse(encode_status(error))))
+}
+
 /// Authenticates a call, and establishes its connection.
-fn admit_call(credentials: &Credentials, mut request: Request<()>) -> Result<Request<()>, Status> {
-    let header = request.metadata().get("authorization").map(|header| header.as_bytes());
-    let access = credentials
-        .authenticate_header(header)
+fn admit_call(
+    credentials: &Credentials,
+    permit: &Weak<ConnectionPermit>,
+    request: &mut http::Request<Body>,
+) -> Result<(), Status> {
+    let headers = request.headers();
+    let mut access = credentials
+        .authenticate_header(headers.get("authorization").map(|header| header.as_bytes()))
         .ok_or_else(|| Status::unauthenticated("the token is missing or wrong"))?;
-    let is_node = access == Access::ReadWrite && request.metadata().contains_key(NODE_CALL_HEADER);
-    let permit: &Weak<ConnectionPermit> =
-        request.extensions().get().expect("tonic adds the connection's `ConnectInfo`");
+    if headers.contains_key(READ_ONLY_HEADER) {
+        access = Access::ReadOnly;
+    }
     let permit = permit.upgrade().ok_or_else(|| Status::cancelled("the connection has closed"))?;
-    establish_permit(&permit, is_node).map_err(encode_status)?;
-    request.extensions_mut().insert(access);
-    Ok(request)
+    let is_node = headers.contains_key(NODE_CALL_HEADER);
+    establish_permit(&permit, access, is_node).map_err(encode_status)?;
+    let account = permit.get_memory_account().clone();
+    if access == Access::ReadOnly {
+        let body = std::mem::take(request.body_mut());
+        *request.body_mut() = buffer_request_body(body, account.clone());
+    }
+    let extensions = request.extensions_mut();
+    extensions.insert(access);
+    extensions.insert(account);
+    extensions.insert(ConnectionId(permit.get_id()));
+    Ok(())
 }

@@ -19,7 +19,7 @@ use tonic::{Request, Status};
 use crate::isolation::{Isolation, PeerStream};
 use crate::keepalive::{KEEPALIVE_TIMEOUT, KeepaliveStream};
 use crate::negotiation::negotiate_version;
-use crate::server::{NODE_CALL_HEADER, ServerPort};
+use crate::server::{NODE_CALL_HEADER, READ_ONLY_HEADER, ServerPort};
 use crate::{Credentials, DescriptorBudget, Workers};
 
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
@@ -40,6 +40,7 @@ pub type Channel = InterceptedService<tonic::transport::Channel, Authorization>;
 pub struct Authorization {
     credentials: Arc<Credentials>,
     is_node: bool,
+    is_read_only: bool,
 }
 
 impl Interceptor for Authorization {
@@ -52,6 +53,9 @@ impl Interceptor for Authorization {
         }
         if self.is_node {
             request.metadata_mut().insert(NODE_CALL_HEADER, AsciiMetadataValue::from_static("1"));
+        }
+        if self.is_read_only {
+            request.metadata_mut().insert(READ_ONLY_HEADER, AsciiMetadataValue::from_static("1"));
         }
         Ok(request)
     }
@@ -79,6 +83,7 @@ pub struct Transport {
     workers: Workers,
     pub(crate) port: ServerPort,
     pub(crate) is_node: bool,
+    is_read_only: bool,
 }
 
 impl Transport {
@@ -141,6 +146,13 @@ impl Transport {
         Self { redirects: Arc::default(), ..self.clone() }
     }
 
+    /// Returns a clone whose gRPC calls have only the access and the limits of the read-only token,
+    /// for a node that calls on behalf of a client with that token.
+    #[must_use]
+    pub fn clone_as_read_only(&self) -> Self {
+        Self { is_node: false, is_read_only: true, ..self.clone() }
+    }
+
     /// Returns a channel to `address` (`host:port`) that connects on first use and reconnects.
     ///
     /// # Errors
@@ -177,8 +189,12 @@ impl Transport {
             })
             .max_frame_size(MAX_FRAME_BYTES)
             .connect_with_connector_lazy(connector);
-        let credentials = self.credentials.clone();
-        Ok(InterceptedService::new(channel, Authorization { credentials, is_node: self.is_node }))
+        let authorization = Authorization {
+            credentials: self.credentials.clone(),
+            is_node: self.is_node,
+            is_read_only: self.is_read_only,
+        };
+        Ok(InterceptedService::new(channel, authorization))
     }
 
     /// Returns the time that the network adds to a new connection to `address`, judging by the last.

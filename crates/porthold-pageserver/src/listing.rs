@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use porthold_core::{EpochId, Error, Lsn, PageId};
+use porthold_net::MemoryAccount;
 use porthold_protocol::wire::page_listing_server::PageListing;
 use porthold_protocol::wire::{DiscardedRange, ListPagesReply, ListPagesRequest, encode_status};
 use tonic::{Request, Response, Status};
@@ -11,6 +12,8 @@ use crate::state::{CurrentStore, run_blocking};
 
 const MAX_REPLY_PAGES: usize = 1 << 16;
 const MAX_REPLY_DISCARDS: usize = 1 << 17;
+/// The sorted sets from which the longest reply is built, and that reply.
+const MAX_LISTING_BYTES: usize = 12 << 20;
 
 pub(crate) struct PageLister(pub Arc<CurrentStore>);
 
@@ -20,6 +23,7 @@ impl PageListing for PageLister {
         &self,
         request: Request<ListPagesRequest>,
     ) -> Result<Response<ListPagesReply>, Status> {
+        let account = MemoryAccount::from_request(&request);
         let ListPagesRequest {
             lsn,
             first_page,
@@ -54,6 +58,8 @@ impl PageListing for PageLister {
                     .collect(),
             })
         });
-        reply.await.map(Response::new).map_err(encode_status)
+        // The port charges the encoded reply, which replaces this one before the task next waits.
+        let reply = account.build_reply(MAX_LISTING_BYTES, reply, |_| 0).await;
+        reply.map(|(reply, _)| Response::new(reply)).map_err(encode_status)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::stream::{self, BoxStream, StreamExt};
 use porthold_core::{EpochId, Error, LogPosition, LogService, Lsn, Result};
-use porthold_net::TrafficClass;
+use porthold_net::{TrafficClass, require_write_access};
 use porthold_protocol::wire::run_transfer_client::RunTransferClient;
 use porthold_protocol::wire::run_transfer_server::RunTransfer;
 use porthold_protocol::wire::{CopyRunsRequest, RunChunk, RunEnd, decode_status, encode_status};
@@ -32,6 +32,7 @@ impl RunTransfer for RunSender {
         &self,
         request: Request<CopyRunsRequest>,
     ) -> Result<Response<Self::CopyRunsStream>, Status> {
+        require_write_access(&request)?;
         let store = self.0.get();
         let runs = select_runs(&store, request.get_ref()).map_err(encode_status)?;
         let sizes = Vec::from_iter(runs.iter().map(|run| run.size_bytes));

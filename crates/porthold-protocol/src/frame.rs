@@ -10,6 +10,8 @@ use tokio_util::codec::{Decoder, Encoder};
 const HEADER_BYTES: usize = 8;
 /// A read gets at least a quarter of this much space, so that one system call takes a whole batch.
 const READ_BYTES: usize = 128 << 10;
+/// The same if no frame exceeds `READ_BYTES`. Such frames hold requests, of a server's many clients.
+const REQUEST_READ_BYTES: usize = 16 << 10;
 
 /// Splits a byte stream into verified bodies.
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +62,10 @@ impl Decoder for FrameCodec {
             }
         }
         rewind_if_empty(input);
-        let read_bytes = READ_BYTES.min(self.max_body_bytes);
+        let read_bytes = match self.max_body_bytes {
+            max_body_bytes @ ..=READ_BYTES => max_body_bytes.min(REQUEST_READ_BYTES),
+            _ => READ_BYTES,
+        };
         if input.capacity() - input.len() < read_bytes / 4 {
             input.reserve(read_bytes);
         }

@@ -169,12 +169,32 @@ impl<Header: Message + Default> PacketReader<Header> {
     ///
     /// The end of the stream is [`Error::Unavailable`].
     pub async fn read_fragment(&mut self) -> Result<Option<Packet<Header>>> {
+        let fragment = self.receive_fragment().await?;
+        self.add_fragment(fragment)
+    }
+
+    /// Reads a packet that has one fragment, so that its sender cannot make this allocate more.
+    /// Cancel safe.
+    pub async fn read_short_packet(&mut self) -> Result<Packet<Header>> {
+        let describe_length = || Error::Invalid("the request exceeds one fragment".into());
+        let fragment = self.receive_fragment().await?;
+        if fragment.payload_bytes != fragment.chunk.len() as u64 {
+            return Err(describe_length());
+        }
+        self.add_fragment(fragment)?.ok_or_else(describe_length)
+    }
+
+    async fn receive_fragment(&mut self) -> Result<LogFragment> {
         let fragment = self.fragments.message().await.map_err(decode_status)?;
         let fragment = fragment.ok_or_else(|| Error::Unavailable("log stream ended".into()))?;
         check_database(&fragment.database, self.database)?;
         if fragment.checksum != compute_fragment_checksum(&fragment.header, &fragment.chunk) {
             return Err(Error::Corrupt("log fragment checksum mismatch".into()));
         }
+        Ok(fragment)
+    }
+
+    fn add_fragment(&mut self, fragment: LogFragment) -> Result<Option<Packet<Header>>> {
         let (header, mut payload, length) = match self.partial.take() {
             Some(partial) => partial,
             None if self.header_prefix.len() > MAX_PAYLOAD_BYTES => {

@@ -16,6 +16,7 @@ use raft::eraftpb::MessageType;
 use tokio::time::{Instant, sleep_until};
 
 use self::link::{LinkDelay, RateLimit};
+pub(crate) use self::subscribers::Subscriber;
 use self::subscribers::Subscribers;
 
 /// A waiting append checks this often whether the limit has risen. Appends may also catch up by

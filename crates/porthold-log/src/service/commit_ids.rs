@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{CommitId, CommitIdBatch, CommitIdEntry, Error, Lsn, Result};
+use porthold_net::{MAX_SMALL_REPLY_BYTES, MemoryCharge};
 use porthold_protocol::log_codec::{Packet, PacketReader};
 use porthold_protocol::wire::{LogCommitIdFile, LogInterval, LogRequest, LogSnapshot};
 
@@ -14,6 +15,12 @@ use crate::shared::Shared;
 use crate::storage::{
     EncodedEntry, Storage, describe_unfinished_import, read_commit_id_entries, scan_commit_ids,
 };
+
+/// About the ids that are in no file yet: those of half a segment of small commits.
+const MAX_UNSAVED_ID_BYTES: usize = 24 << 20;
+
+/// The files that precede a reply's last batch, and the interval and the entries of that batch.
+pub(super) type ReplyPlan = (Vec<LogCommitIdFile>, LogInterval, Bytes);
 
 /// Returns an LSN at or below which every archived id has expired.
 pub(super) fn get_archive_start_lsn(storage: &Storage) -> u64 {
@@ -77,7 +84,7 @@ pub(super) async fn serve_commit_ids(
     replies: Replies,
 ) -> Result<()> {
     let requested = accept_request(&shared, after_lsn, through_lsn, &replies).await?;
-    let plan = shared.run_blocking(move |shared, storage| {
+    let plan = build_plan(&shared, &replies, move |shared, storage| {
         let snapshot = storage.manifest.get_contents().snapshot.clone().unwrap_or_default();
         let plan = plan_reply(storage, &snapshot, requested, shared.options.remembered_commit_ids)?;
         let start_lsn = plan.0.first().map_or(plan.1.after_lsn, |file| file.after_lsn);
@@ -85,34 +92,72 @@ pub(super) async fn serve_commit_ids(
             .then(|| collect_forgotten_times(storage, &snapshot, start_lsn));
         Ok((plan, times.transpose()?.unwrap_or_default()))
     });
-    let ((files, last_interval, last_entries), mut forgotten_times) = plan.await?;
+    let ((files, last_interval, last_entries), mut forgotten_times, _charge) = plan.await?;
     let mut add_times = |interval| LogInterval {
         forgotten_times: std::mem::take(&mut forgotten_times),
         ..interval
     };
     for file in files {
-        let (interval, entries) = read_recent_file(&shared, file, after_lsn).await?;
+        let (interval, entries, _charge) =
+            read_recent_file(&shared, &replies, file, after_lsn).await?;
         send_batches(&replies, add_times(interval), entries).await?;
     }
     send_batches(&replies, add_times(last_interval), last_entries).await
 }
 
-/// Returns the part of `file` above `after_lsn`.
+/// Runs `plan` off the worker threads, within the memory of the client of `replies`.
+pub(super) async fn build_plan<T: Send + 'static>(
+    shared: &Arc<Shared>,
+    replies: &Replies,
+    plan: impl FnOnce(&Shared, &Storage) -> Result<(ReplyPlan, T)> + Send + 'static,
+) -> Result<(ReplyPlan, T, MemoryCharge)> {
+    let shared = shared.clone();
+    let build = async move {
+        let ((files, interval, entries), extra) = shared.run_blocking(plan).await?;
+        // A slice would keep its whole file in memory.
+        Ok(((files, interval, Bytes::copy_from_slice(&entries)), extra))
+    };
+    let measure = |((_, _, entries), _): &(ReplyPlan, T)| entries.len();
+    let ((plan, extra), mut charge) =
+        replies.account.build_reply(MAX_UNSAVED_ID_BYTES, build, measure).await?;
+    // Each file waits for a turn, and would wait forever for the one that its own call holds.
+    charge.resize(plan.2.len())?;
+    Ok((plan, extra, charge))
+}
+
+/// Returns the entries of `file` after `transform`, which runs off the worker threads, and their charge.
+pub(super) async fn read_file_entries(
+    shared: &Arc<Shared>,
+    replies: &Replies,
+    file: LogCommitIdFile,
+    transform: impl FnOnce(Bytes) -> Bytes + Send + 'static,
+) -> Result<(Bytes, MemoryCharge)> {
+    let (shared, file_bytes) = (shared.clone(), file.entry_count as usize * CommitIdEntry::BYTES);
+    let read = move |_: &Shared, storage: &Storage| {
+        read_commit_id_entries(&storage.directory, &file).map(transform)
+    };
+    // Even a short file takes a thread, and so waits for a turn.
+    let max_bytes = MAX_SMALL_REPLY_BYTES + file_bytes;
+    let build = async move { shared.run_blocking(read).await };
+    replies.account.build_reply(max_bytes, build, |_| file_bytes).await
+}
+
+/// Returns the part of `file` above `after_lsn`, and its charge.
 pub(super) async fn read_recent_file(
     shared: &Arc<Shared>,
+    replies: &Replies,
     file: LogCommitIdFile,
     after_lsn: Lsn,
-) -> Result<(LogInterval, Bytes)> {
-    let read =
-        shared.run_blocking(move |_, storage| read_commit_id_entries(&storage.directory, &file));
+) -> Result<(LogInterval, Bytes, MemoryCharge)> {
+    let (entries, charge) = read_file_entries(shared, replies, file, |entries| entries).await?;
     let interval = LogInterval {
         after_lsn: file.after_lsn.max(after_lsn.0),
         through_lsn: file.through_lsn,
         earlier_age: file.earlier_age,
         ..LogInterval::default()
     };
-    let entries = select_entries(read.await?, &interval);
-    Ok((interval, entries))
+    let entries = select_entries(entries, &interval);
+    Ok((interval, entries, charge))
 }
 
 /// Returns the files that precede the last batch, and that batch. Together they have all of
@@ -122,7 +167,7 @@ pub(super) fn plan_reply(
     snapshot: &LogSnapshot,
     requested: LogInterval,
     min_count: usize,
-) -> Result<(Vec<LogCommitIdFile>, LogInterval, Bytes)> {
+) -> Result<ReplyPlan> {
     let files = &snapshot.commit_id_files;
     if files.last().is_some_and(|file| file.import_lsn > file.through_lsn) {
         return Err(describe_unfinished_import());

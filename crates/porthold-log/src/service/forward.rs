@@ -4,24 +4,26 @@
 //! The follower only copies messages, so each answer is the leader's own, to a request that was
 //! sent after the client's (invariant 9).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_core::{Error, Result};
-use porthold_net::{Channel, TrafficClass, require_write_access};
+use porthold_net::{
+    Channel, MemoryAccount, MemoryCharge, TrafficClass, get_connection_id, require_write_access,
+};
 use porthold_protocol::log_codec::{FORWARD_HEADER, encode_database, split_packet};
 use porthold_protocol::wire::log_client::LogClient as Stub;
-use porthold_protocol::wire::{LogFragment, LogRequest, decode_status};
+use porthold_protocol::wire::{LogFragment, LogRequest, decode_status, encode_status};
 use tokio_stream::StreamExt;
 use tonic::{Request, Streaming};
 
 use super::replies::{StreamResult, spawn_handler};
 use crate::shared::Shared;
 
-/// Marks a forwarded call of a client with the read-only token, since the follower presents its own.
-const READ_ONLY_HEADER: &str = "porthold-read-only";
+/// The connection to the leader for a read-only client: its window, and HTTP/2's queue of requests.
+const FORWARDED_CALL_BYTES: usize = 2 << 20;
 
 /// Marks every forwarded call.
 const FORWARDED_HEADER: &str = "porthold-forwarded";
@@ -38,45 +40,84 @@ pub(super) fn is_forwarded<T>(request: &Request<T>) -> bool {
     request.metadata().contains_key(FORWARDED_HEADER)
 }
 
-/// Returns whether the call's original client has the read-write token.
-pub(super) fn is_trusted<T>(request: &Request<T>) -> bool {
-    require_write_access(request).is_ok() && !request.metadata().contains_key(READ_ONLY_HEADER)
+/// The connections of read-only clients that have a forwarded call. Each such call takes a descriptor,
+/// and the port has one to spare for each connection.
+#[derive(Default)]
+pub(super) struct CallForwarder(Mutex<BTreeSet<Option<u64>>>);
+
+/// An entry of a [`CallForwarder`], until it is dropped.
+struct ReadOnlyCall {
+    forwarder: Arc<CallForwarder>,
+    connection_id: Option<u64>,
+    _buffers: MemoryCharge,
 }
 
-/// Repeats `request` on the leader, until either side ends it or the leader changes.
-pub(super) fn forward_call(
-    shared: &Arc<Shared>,
-    request: Request<Streaming<LogFragment>>,
-) -> StreamResult {
-    let is_read_only = !is_trusted(&request);
-    let is_write = request.metadata().get(FORWARD_HEADER).is_some_and(|value| value == "1");
-    let class =
-        if is_write && !is_read_only { TrafficClass::Urgent } else { TrafficClass::Standard };
-    let mut request = Request::new(request.into_inner().map_while(Result::ok));
-    request.metadata_mut().insert(FORWARDED_HEADER, 1.into());
-    if is_read_only {
-        request.metadata_mut().insert(READ_ONLY_HEADER, 1.into());
+impl Drop for ReadOnlyCall {
+    fn drop(&mut self) {
+        self.forwarder.0.lock().remove(&self.connection_id);
     }
-    spawn_handler(shared, |shared, replies| async move {
-        let describe_change = || Error::Unavailable("the log's leader has changed".into());
-        let mut views = shared.get_consensus()?.view.clone();
-        let view = views.wait_for(|view| shared.peers.contains_key(&view.leader_id)).await;
-        let leader_id = view.map(|view| view.leader_id).map_err(|_| describe_change())?;
-        let mut stub =
-            Stub::new(shared.transport.connect_as(class, &shared.peers[&leader_id].address)?);
-        let _count = shared.forwarded_streams.clone();
-        let copy_replies = async {
-            let mut fragments = stub.call(request).await.map_err(decode_status)?.into_inner();
-            while let Some(fragment) = fragments.message().await.map_err(decode_status)? {
-                replies.send_fragment(fragment).await?;
-            }
-            Ok(())
+}
+
+impl CallForwarder {
+    /// Repeats `request` on the leader, until either side ends it or the leader changes.
+    pub fn forward_call(
+        self: &Arc<Self>,
+        shared: &Arc<Shared>,
+        request: Request<Streaming<LogFragment>>,
+    ) -> StreamResult {
+        let account = MemoryAccount::from_request(&request);
+        let is_write = request.metadata().get(FORWARD_HEADER).is_some_and(|value| value == "1");
+        let mut transport = shared.transport.clone();
+        let mut read_only_call = None;
+        let class = if require_write_access(&request).is_err() {
+            read_only_call = Some(self.add_call(&request, &account).map_err(encode_status)?);
+            transport = transport.clone_as_read_only();
+            // Its small window bounds the replies that this node holds.
+            TrafficClass::Background
+        } else if is_write {
+            account.remove_limit();
+            TrafficClass::Urgent
+        } else {
+            TrafficClass::Standard
         };
-        tokio::select! {
-            outcome = copy_replies => outcome,
-            _ = views.wait_for(|view| view.leader_id != leader_id) => Err(describe_change()),
+        let mut request = Request::new(request.into_inner().map_while(Result::ok));
+        request.metadata_mut().insert(FORWARDED_HEADER, 1.into());
+        spawn_handler(shared, account, |shared, replies| async move {
+            let _call = read_only_call;
+            let describe_change = || Error::Unavailable("the log's leader has changed".into());
+            let mut views = shared.get_consensus()?.view.clone();
+            let view = views.wait_for(|view| shared.peers.contains_key(&view.leader_id)).await;
+            let leader_id = view.map(|view| view.leader_id).map_err(|_| describe_change())?;
+            let mut stub =
+                Stub::new(transport.connect_as(class, &shared.peers[&leader_id].address)?);
+            let _count = shared.forwarded_streams.clone();
+            let copy_replies = async {
+                let mut fragments = stub.call(request).await.map_err(decode_status)?.into_inner();
+                while let Some(fragment) = fragments.message().await.map_err(decode_status)? {
+                    replies.send_fragment(fragment).await?;
+                }
+                Ok(())
+            };
+            tokio::select! {
+                outcome = copy_replies => outcome,
+                _ = views.wait_for(|view| view.leader_id != leader_id) => Err(describe_change()),
+            }
+        })
+    }
+
+    fn add_call<T>(
+        self: &Arc<Self>,
+        request: &Request<T>,
+        account: &MemoryAccount,
+    ) -> Result<ReadOnlyCall> {
+        let buffers = account.charge(FORWARDED_CALL_BYTES)?;
+        let connection_id = get_connection_id(request);
+        if !self.0.lock().insert(connection_id) {
+            let reason = "a connection with the read-only token can have one forwarded call";
+            return Err(Error::Unavailable(reason.into()));
         }
-    })
+        Ok(ReadOnlyCall { forwarder: self.clone(), connection_id, _buffers: buffers })
+    }
 }
 
 /// The connections on which reports are repeated, by Raft id.

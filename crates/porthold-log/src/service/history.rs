@@ -90,9 +90,12 @@ pub(super) async fn serve_lineage(
     replies: Replies,
 ) -> Result<()> {
     wait_for_lsn(&shared, through_lsn).await?;
-    let (lineage, _) = shared.get_committed_lineage();
-    let part = lineage.keep_through(through_lsn).keep_from(after_lsn).keep_last(MAX_REPLY_EPOCHS);
-    replies.send(encode_lineage(&lineage, &part, through_lsn.0), Bytes::new()).await
+    let reply = {
+        let (lineage, _) = shared.get_committed_lineage();
+        let part = lineage.keep_through(through_lsn).keep_from(after_lsn);
+        encode_lineage(&lineage, &part.keep_last(MAX_REPLY_EPOCHS), through_lsn.0)
+    };
+    replies.send(reply, Bytes::new()).await
 }
 
 /// How much of the lineage the client of one stream has.

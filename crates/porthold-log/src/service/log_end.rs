@@ -45,11 +45,12 @@ pub(crate) fn create_end_service(shared: &Arc<Shared>) -> FramedService {
 }
 
 impl EndServer {
-    /// Ends with `connection`, or once that is idle or sends anything but a request.
+    /// Ends with `connection`, or once that is idle or sends anything but a request that it may make.
     async fn serve_connection(self: Arc<Self>, mut connection: FramedConnection) {
         let mut replies = FuturesOrdered::new();
         let mut idle_checks = interval_at(Instant::now() + IDLE_TIMEOUT, IDLE_TIMEOUT);
         let mut is_idle = true;
+        let is_read_only = connection.get_ref().get_memory_account().is_read_only();
         let mut polling = PollingTrigger::default();
         loop {
             tokio::select! {
@@ -63,6 +64,9 @@ impl EndServer {
                 frame = connection.next(), if replies.len() < MAX_UNANSWERED_REQUESTS => {
                     let Some(Ok(frame)) = frame else { return };
                     let Some(request) = LogEndRequest::decode(&frame) else { return };
+                    if is_read_only && request == LogEndRequest::ReadTerm {
+                        return;
+                    }
                     replies.push_back(self.answer_request(request));
                     is_idle = false;
                     polling.record_message(Instant::now().into_std());

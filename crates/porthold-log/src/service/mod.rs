@@ -22,7 +22,8 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use porthold_core::{Error, Lsn, Result, Shard, SnapshotHolds};
-use porthold_protocol::log_codec::{Packet, PacketReader};
+use porthold_net::{MemoryAccount, require_write_access};
+use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::log_peer_server::LogPeerServer;
 use porthold_protocol::wire::log_server::{Log, LogServer};
 use porthold_protocol::wire::{LogFragment, LogMethod, LogRequest, LogState, LogStatusReply};
@@ -54,6 +55,7 @@ struct LogService {
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
     holds: Arc<Mutex<SnapshotHolds>>,
+    call_forwarder: Arc<forward::CallForwarder>,
     report_forwarder: Arc<forward::ReportForwarder>,
 }
 
@@ -64,16 +66,26 @@ pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
         presence: Arc::default(),
         shards: Arc::default(),
         holds: Arc::default(),
+        call_forwarder: Default::default(),
         report_forwarder: Default::default(),
     };
     Routes::new(LogServer::new(service))
         .add_service(LogPeerServer::new(peer::PeerService(shared.clone())))
 }
 
-/// Reads a request that has one fragment, so that no reader can make a node allocate more.
-async fn read_request(requests: &mut PacketReader<LogRequest>) -> Result<Packet<LogRequest>> {
-    let describe_length = || Error::Invalid("the request exceeds one fragment".into());
-    requests.read_fragment().await?.ok_or_else(describe_length)
+/// Returns whether only a primary, a candidate or a page node needs `method`.
+fn requires_write_access(method: LogMethod) -> bool {
+    match method {
+        LogMethod::Write
+        | LogMethod::FindCommitIds
+        | LogMethod::ReadCommitIds
+        | LogMethod::ReportDurableLsns => true,
+        LogMethod::ReadStatus
+        | LogMethod::Subscribe
+        | LogMethod::ExportCommitIds
+        | LogMethod::ReadChangedPages
+        | LogMethod::ReadLineage => false,
+    }
 }
 
 impl LogService {
@@ -83,11 +95,13 @@ impl LogService {
         call: Request<Streaming<LogFragment>>,
         replies: Replies,
     ) -> Result<()> {
-        let (is_trusted, is_forwarded) = (forward::is_trusted(&call), forward::is_forwarded(&call));
-        let mut requests = PacketReader::new(self.shared.cluster.database, call.into_inner());
+        let is_trusted = require_write_access(&call).is_ok();
+        let is_forwarded = forward::is_forwarded(&call);
+        let mut requests =
+            PacketReader::<LogRequest>::new(self.shared.cluster.database, call.into_inner());
         let mut incarnation = None;
         loop {
-            let (mut request, payload) = read_request(&mut requests).await?;
+            let (mut request, payload) = requests.read_short_packet().await?;
             let (method, shared, replies) =
                 (request.method(), self.shared.clone(), replies.clone());
             if let Some(parameters) = request.parameters.take() {
@@ -102,18 +116,15 @@ impl LogService {
                 }
                 return Err(error);
             }
-            if !is_trusted
-                && matches!(
-                    method,
-                    LogMethod::Write | LogMethod::FindCommitIds | LogMethod::ReportDurableLsns
-                )
-            {
+            if !is_trusted && requires_write_access(method) {
                 return Err(Error::Unauthorized("the call requires the read-write token".into()));
             } else if method == LogMethod::ReportDurableLsns {
                 self.record_report(LogRequest { incarnation, ..request }).await?;
                 replies.send((), Bytes::new()).await?;
                 continue;
             }
+            // Its few bytes can decode to many, and no other method reads it.
+            request.report = None;
             let observation = shared.record_observation(request.observation.take(), is_trusted);
             // A writer must keep presenting its observation until every node has it.
             if method != LogMethod::Write {
@@ -132,6 +143,7 @@ impl LogService {
                         .await;
                 }
                 LogMethod::Write => {
+                    replies.account.remove_limit();
                     let claim = request.claim;
                     return serve_writer(self, observation, claim, is_forwarded, requests, replies)
                         .await;
@@ -151,6 +163,7 @@ impl LogService {
                     .await;
                 }
                 LogMethod::FindCommitIds => {
+                    replies.account.remove_limit();
                     return serve_searches(shared, (request, payload), requests, replies).await;
                 }
                 LogMethod::ReadCommitIds => serve_commit_ids(shared, after, through, replies).await,
@@ -234,11 +247,16 @@ impl LogService {
                 retention_ms: shared.cluster.settings.retention.as_millis() as u64,
             };
             replies.send(reply, Bytes::new()).await?;
-            let (request, _) = read_request(&mut requests).await?;
+            let (request, _) = requests.read_short_packet().await?;
             held_lsn = request.held_lsn;
-            self.congestion.record_position(request.after_lsn, due_lsn, due_at);
+            let received_lsn = request.after_lsn;
+            drop(request);
+            // A lag makes the primary refuse commits.
+            if observation.is_trusted {
+                self.congestion.record_position(received_lsn, due_lsn, due_at);
+            }
             view = shared.read_verified_view().await?;
-            if !(1..due_lsn).contains(&request.after_lsn) {
+            if !(1..due_lsn).contains(&received_lsn) {
                 (due_lsn, due_at) = (view.committed.end_lsn, Instant::now());
             }
         }
@@ -251,8 +269,9 @@ impl Log for LogService {
 
     async fn call(&self, request: Request<Streaming<LogFragment>>) -> StreamResult {
         if forward::is_forwarding_requested(&request) {
-            return forward::forward_call(&self.shared, request);
+            return self.call_forwarder.forward_call(&self.shared, request);
         }
-        spawn_handler(&self.shared, |_, replies| self.clone().serve_call(request, replies))
+        let account = MemoryAccount::from_request(&request);
+        spawn_handler(&self.shared, account, |_, replies| self.clone().serve_call(request, replies))
     }
 }

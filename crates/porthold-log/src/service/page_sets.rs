@@ -12,6 +12,9 @@ use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use super::subscribe::wait_for_lsn;
 use crate::shared::Shared;
 
+/// About the length of a set with as many pages as one merge takes.
+const MAX_SET_BYTES: usize = 24 << 20;
+
 /// Sends heartbeats until the set is merged, and then the set. Every refusal precedes the first
 /// packet, after which the client asks no other node.
 pub(super) async fn serve_page_set(
@@ -29,11 +32,12 @@ pub(super) async fn serve_page_set(
         shared.index.extend_for_read(shared, storage, through_lsn)?;
         shared.index.find_page_set(after_lsn, through_lsn)
     });
-    let mut pending = pin!(pending.await?);
+    let merge = replies.account.build_reply(MAX_SET_BYTES, pending.await?, |(_, set)| set.len());
+    let mut merge = pin!(merge);
     replies.send(LogPageSet::default(), Bytes::new()).await?;
     loop {
-        if let Ok(packet) = timeout(HEARTBEAT_INTERVAL, &mut pending).await {
-            let (header, payload) = packet?;
+        if let Ok(packet) = timeout(HEARTBEAT_INTERVAL, &mut merge).await {
+            let ((header, payload), _charge) = packet?;
             return replies
                 .send(LogPageSet { through_lsn: through_lsn.0, ..header }, payload)
                 .await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
-use porthold_net::{TrafficClass, require_write_access};
+use porthold_net::{MemoryAccount, TrafficClass, require_write_access};
 use porthold_protocol::log_codec::{PacketReader, check_database};
 use porthold_protocol::wire::log_peer_client::LogPeerClient;
 use porthold_protocol::wire::log_peer_server::LogPeer;
@@ -59,7 +59,7 @@ impl LogPeer for PeerService {
         self.0.get_consensus().map_err(encode_status)?;
         let mut packets =
             PacketReader::<RaftMessage>::new(self.0.cluster.database, request.into_inner());
-        spawn_handler(&self.0, |shared, replies| async move {
+        spawn_handler(&self.0, MemoryAccount::default(), |shared, replies| async move {
             let consensus = shared.get_consensus()?;
             let mut notice = CloseNotice { shared: shared.clone(), peer_id: None };
             let receive_messages = async {
@@ -121,7 +121,7 @@ impl LogPeer for PeerService {
         self.check_incarnation(request.get_ref().incarnation)?;
         let LogEntriesRequest { mut previous_index, mut previous_term, through_index, .. } =
             request.into_inner();
-        spawn_handler(&self.0, |shared, replies| async move {
+        spawn_handler(&self.0, MemoryAccount::default(), |shared, replies| async move {
             while previous_index < through_index {
                 let indexes = previous_index + 1..through_index.saturating_add(1);
                 let (header, payload) = read_entries(&shared, indexes, previous_term).await?;
@@ -136,7 +136,7 @@ impl LogPeer for PeerService {
     async fn fetch_snapshot(&self, request: Request<LogSnapshotRequest>) -> StreamResult {
         self.check_request(&request, &request.get_ref().database)?;
         self.check_incarnation(request.get_ref().incarnation)?;
-        spawn_handler(&self.0, |shared, replies| async move {
+        spawn_handler(&self.0, MemoryAccount::default(), |shared, replies| async move {
             let snapshot =
                 shared.run_blocking(|_, storage| Ok(storage.manifest.pin_snapshot(None))).await?;
             replies.send((*snapshot).clone(), Bytes::new()).await?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use porthold_core::{Error, Result};
+use porthold_net::{MemoryAccount, MemoryCharge};
 use porthold_protocol::log_codec::{encode_database, split_packet, split_packet_part};
 use porthold_protocol::wire::{LogFragment, encode_status};
 use prost::Message;
@@ -27,29 +28,34 @@ pub(super) struct Payload {
     pub first_part: Bytes,
     /// The length of the other parts, and their queue.
     pub remainder: Option<(usize, mpsc::Receiver<Bytes>)>,
+    /// Of the memory that the parts are made from.
+    pub charge: MemoryCharge,
 }
 
-impl From<Bytes> for Payload {
-    fn from(first_part: Bytes) -> Self {
-        Self { first_part, remainder: None }
+impl Payload {
+    pub fn new(first_part: Bytes, charge: MemoryCharge) -> Self {
+        Self { first_part, remainder: None, charge }
     }
 }
 
 #[derive(Clone)]
 pub(super) struct Replies {
+    pub account: MemoryAccount,
     database: Bytes,
     fragments: mpsc::Sender<Result<LogFragment, Status>>,
 }
 
 impl Replies {
-    /// Sends one packet, waiting for flow control. Not cancel safe.
+    /// Sends one packet, waiting for flow control. The caller has charged `payload`. Not cancel safe.
     pub async fn send(&self, header: impl Message, payload: Bytes) -> Result<()> {
-        self.send_parts(header, payload.into()).await
+        self.send_parts(header, Payload::new(payload, MemoryCharge::default())).await
     }
 
     /// As [`Self::send`], and it waits for each part of `payload`.
     pub async fn send_parts(&self, header: impl Message, payload: Payload) -> Result<()> {
-        let Payload { first_part, remainder } = payload;
+        let Payload { first_part, remainder, charge: _charge } = payload;
+        // For the header and its encoding.
+        let _header_charge = self.account.charge(2 * header.encoded_len())?;
         let length = first_part.len() + remainder.as_ref().map_or(0, |(length, _)| *length);
         for fragment in
             split_packet_part(self.database.clone(), (header, first_part), length as u64)
@@ -76,8 +82,14 @@ impl Replies {
         self.send_fragment(LogFragment { is_header_incomplete: true, ..empty }).await
     }
 
-    pub async fn send_fragment(&self, fragment: LogFragment) -> Result<()> {
-        let sent = self.fragments.send(Ok(fragment)).await;
+    pub async fn send_fragment(&self, mut fragment: LogFragment) -> Result<()> {
+        if self.account.is_limited() {
+            // A slice would keep its whole packet in memory, after the charge of that has ended.
+            for part in [&mut fragment.header, &mut fragment.chunk] {
+                *part = self.account.charge(part.len())?.attach_to(Bytes::copy_from_slice(part));
+            }
+        }
+        let sent = self.account.close_if_stalled(self.fragments.send(Ok(fragment))).await;
         sent.map_err(|_| Error::Unavailable("the client has disconnected".into()))
     }
 }
@@ -85,11 +97,13 @@ impl Replies {
 /// Runs `handler` until it returns, the client disconnects or the node stops.
 pub(super) fn spawn_handler<Handler: Future<Output = Result<()>> + Send + 'static>(
     shared: &Arc<Shared>,
+    account: MemoryAccount,
     handler: impl FnOnce(Arc<Shared>, Replies) -> Handler,
 ) -> StreamResult {
     let (fragments, receiver) = mpsc::channel(MAX_QUEUED_FRAGMENTS);
     let database = encode_database(shared.cluster.database);
-    let handler = handler(shared.clone(), Replies { database, fragments: fragments.clone() });
+    let handler =
+        handler(shared.clone(), Replies { account, database, fragments: fragments.clone() });
     // A child token has its own lock, which every poll of this task takes.
     let stop = shared.stop.child_token();
     tokio::spawn(async move {

@@ -12,7 +12,7 @@ use crate::shared::Shared;
 use crate::storage::Storage;
 
 /// The most log in one chunk, unless it is a single entry.
-const MAX_CHUNK_BYTES: u64 = 1 << 20;
+pub(super) const MAX_CHUNK_BYTES: u64 = 1 << 20;
 /// This much log takes about 200 us to split, which is done without a hand-over to a thread.
 const MAX_INLINE_BYTES: u64 = 256 << 10;
 /// Page nodes that are within this distance of each other share chunks.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use porthold_core::{DEMAND_DURATION, Error, LogBatch, Lsn, Result, Shard, ShardBatch};
-use porthold_net::Timer;
+use porthold_net::{MemoryAccount, Timer};
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::{LogInterval, LogRequest};
 use tokio::sync::{mpsc, watch};
@@ -14,7 +14,8 @@ use tokio::time::timeout;
 
 use super::history::SentEpochs;
 use super::replies::{HEARTBEAT_INTERVAL, Payload, Replies};
-use super::shard_cache::ShardCache;
+use super::shard_cache::{MAX_CHUNK_BYTES, ShardCache};
+use crate::flow_control::Subscriber;
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
 use crate::storage::{MIN_SHARED_BYTES, ReadPlan};
@@ -147,36 +148,37 @@ pub(super) async fn serve_subscription(
     replies: Replies,
 ) -> Result<()> {
     let (demand, demand_expiry) = watch::channel(Instant::now());
+    let log_share = match content {
+        Content::Records => 1.0,
+        Content::Shard(_) => 1.0 / f64::from(shared.cluster.shard_count),
+    };
+    // Flow control slows appends.
+    let subscriber = (observation.is_trusted)
+        .then(|| shared.flow_control.subscribers.add_subscriber(position, log_share));
     let batches =
         send_batches(shared.clone(), observation, content, position, demand_expiry, replies);
     tokio::select! {
         biased;
         outcome = batches => outcome,
-        outcome = receive_reports(&shared, content, position, reports, &demand) => outcome,
+        outcome = receive_reports(&shared, subscriber, reports, &demand) => outcome,
     }
 }
 
-/// Passes the subscriber's reports to flow control, and its signals to `demand`. A subscriber may end
-/// them, and still read.
+/// Passes the client's reports to `subscriber`, and its signals to `demand`. A client may end them,
+/// and still read.
 async fn receive_reports(
     shared: &Shared,
-    content: Content,
-    start_lsn: Lsn,
+    subscriber: Option<Arc<Subscriber>>,
     mut reports: PacketReader<LogRequest>,
     demand: &watch::Sender<Instant>,
 ) -> Result<()> {
-    let log_share = match content {
-        Content::Records => 1.0,
-        Content::Shard(_) => 1.0 / f64::from(shared.cluster.shard_count),
-    };
-    let subscriber = shared.flow_control.subscribers.add_subscriber(start_lsn, log_share);
-    while let Ok(Some((report, _))) = reports.read_fragment().await {
+    while let Ok((report, _)) = reports.read_short_packet().await {
         if report.has_demand {
             demand.send_replace(Instant::now() + DEMAND_DURATION);
-            continue;
+        } else if let Some(subscriber) = &subscriber {
+            let committed_lsn = *shared.committed_lsn.borrow();
+            subscriber.record_report(Lsn(report.after_lsn), report.is_waiting, committed_lsn);
         }
-        let committed_lsn = *shared.committed_lsn.borrow();
-        subscriber.record_report(Lsn(report.after_lsn), report.is_waiting, committed_lsn);
     }
     std::future::pending().await
 }
@@ -234,7 +236,7 @@ async fn send_batches(
             heartbeat_delay = Some(HEARTBEAT_INTERVAL);
             continue;
         }
-        let mut read = std::pin::pin!(read_batch(&shared, content, position));
+        let mut read = std::pin::pin!(read_batch(&shared, &replies.account, content, position));
         let batch = loop {
             match timeout(delay, &mut read).await {
                 Ok(batch) => break batch?,
@@ -249,40 +251,64 @@ async fn send_batches(
 /// Returns the bounds and the payload of an interval that covers the committed byte at `position`.
 async fn read_batch(
     shared: &Arc<Shared>,
+    account: &MemoryAccount,
     content: Content,
     position: Lsn,
 ) -> Result<(Lsn, Lsn, Payload)> {
-    if let Content::Shard(shard) = content {
-        let first_entry = shared.get_storage()?.plan_committed_read(position, 0)?;
-        if first_entry.payload_bytes >= MIN_SHARED_BYTES {
-            let (after_lsn, through_lsn) = first_entry.get_interval();
-            return Ok((after_lsn, through_lsn, stream_shard(shared, first_entry, shard).await?));
-        }
-        let batch = ShardCache::read_batch(shared, position, shard.index).await?;
-        let (after_lsn, through_lsn, bytes) = batch.into_encoded();
-        return Ok((after_lsn, through_lsn, bytes.into()));
-    }
-    let plan = shared.get_storage()?.plan_committed_read(position, MAX_BATCH_BYTES)?;
-    let batch = if plan.is_in_memory() {
-        plan.read_batch()?
-    } else {
-        shared.run_bulk(|_, _| plan.read_batch()).await?
+    let Content::Shard(shard) = content else {
+        let plan = shared.get_storage()?.plan_committed_read(position, MAX_BATCH_BYTES)?;
+        let plan_bytes = plan.payload_bytes as usize;
+        let read = read_records(shared.clone(), plan);
+        let (batch, charge) = account.build_reply(plan_bytes, read, |_| plan_bytes).await?;
+        return Ok((
+            position,
+            batch.end_lsn(),
+            Payload::new(skip_records(batch, position)?, charge),
+        ));
     };
-    Ok((position, batch.end_lsn(), skip_records(batch, position)?.into()))
+    let first_entry = shared.get_storage()?.plan_committed_read(position, 0)?;
+    if first_entry.payload_bytes >= MIN_SHARED_BYTES {
+        let (after_lsn, through_lsn) = first_entry.get_interval();
+        let payload = stream_shard(shared, account, first_entry, shard).await?;
+        return Ok((after_lsn, through_lsn, payload));
+    }
+    let backlog_bytes = shared.committed_lsn.borrow().0.saturating_sub(position.0);
+    let chunk_bytes = backlog_bytes.min(MAX_CHUNK_BYTES).max(first_entry.payload_bytes);
+    let shared = shared.clone();
+    let read = async move {
+        ShardCache::read_batch(&shared, position, shard.index).await.map(ShardBatch::into_encoded)
+    };
+    let ((after_lsn, through_lsn, bytes), charge) =
+        account.build_reply(chunk_bytes as usize, read, |(_, _, bytes)| bytes.len()).await?;
+    Ok((after_lsn, through_lsn, Payload::new(bytes, charge)))
+}
+
+async fn read_records(shared: Arc<Shared>, plan: ReadPlan) -> Result<LogBatch> {
+    if plan.is_in_memory() {
+        return plan.read_batch();
+    }
+    shared.run_bulk(|_, _| plan.read_batch()).await
 }
 
 /// Encodes the part of a large entry for `shard` while it is sent. Splitting it in advance would
 /// double its memory.
-async fn stream_shard(shared: &Arc<Shared>, plan: ReadPlan, shard: Shard) -> Result<Payload> {
-    let measure_payload = shared.run_bulk(move |_, _| {
+async fn stream_shard(
+    shared: &Arc<Shared>,
+    account: &MemoryAccount,
+    plan: ReadPlan,
+    shard: Shard,
+) -> Result<Payload> {
+    let (shared, entry_bytes) = (shared.clone(), plan.payload_bytes as usize);
+    let measure_payload = move |_: &_, _: &_| {
         let (batch, mut length) = (plan.read_batch()?, 0);
         ShardBatch::encode_in_chunks(&batch, shard, PART_BYTES, |chunk| {
             length += chunk.len();
             Ok(())
         })?;
         Ok((batch, length))
-    });
-    let (batch, length) = measure_payload.await?;
+    };
+    let read = async move { shared.run_bulk(measure_payload).await };
+    let ((batch, length), charge) = account.build_reply(entry_bytes, read, |_| entry_bytes).await?;
     let (sender, mut parts) = mpsc::channel(1);
     // It mostly waits for the subscriber, so it does not count as a bulk thread.
     tokio::spawn(porthold_net::run_blocking(move || {
@@ -292,7 +318,7 @@ async fn stream_shard(shared: &Arc<Shared>, plan: ReadPlan, shard: Shard) -> Res
         })
     }));
     let first_part = parts.recv().await.unwrap_or_default();
-    Ok(Payload { remainder: Some((length - first_part.len(), parts)), first_part })
+    Ok(Payload { remainder: Some((length - first_part.len(), parts)), first_part, charge })
 }
 
 /// Returns the records of `batch` from `start_lsn`, which must be the start of one.

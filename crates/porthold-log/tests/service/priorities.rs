@@ -1,10 +1,13 @@
 //! Subscribers leave the leader to the appends, and readers add no load to a congested link.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use porthold_core::{LogIndex, LogService, Lsn, PageChangesRequest, PageId, Priority};
+use porthold_client::LogClient;
+use porthold_core::{Error, LogIndex, LogService, Lsn, PageChangesRequest, PageId, Priority};
+use porthold_net::Transport;
 use tokio::time::Instant;
 
 use crate::cluster::{CLIENT, TestCluster, create_deadline, wait_until};
@@ -107,4 +110,24 @@ async fn writer_learns_of_a_subscriber_that_is_behind_until_it_catches_up_or_lea
     wait_for_flag(&history, true).await;
     drop(stream);
     wait_for_flag(&history, false).await;
+}
+
+#[tokio::test]
+async fn read_only_client_neither_reports_a_lag_to_the_writer_nor_reads_commit_ids() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let transport = Transport::default().clone_as_read_only();
+    let log = LogClient::new(Arc::new(cluster.create_config(CLIENT)), transport, "reader").unwrap();
+    let mut stream = log.subscribe(Lsn(0));
+    stream.try_next().await.unwrap();
+    // Over four times the lag at which a subscriber with the read-write token counts as behind.
+    for _ in 0..75 {
+        history.write_commits(1).await;
+        log.read_status(create_deadline()).await.unwrap();
+        assert!(!history.writer.is_subscriber_behind());
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let end_lsn = log.read_status(create_deadline()).await.unwrap().end_lsn;
+    let outcome = log.read_commit_ids(Lsn(0), end_lsn, create_deadline()).try_next().await;
+    assert!(matches!(outcome, Err(Error::Unauthorized(_))), "{outcome:?}");
 }

@@ -238,7 +238,10 @@ impl Credentials {
 
     /// Returns the access that the value of an HTTP `authorization` header grants.
     pub fn authenticate_header(&self, header: Option<&[u8]>) -> Option<Access> {
-        self.authenticate(header.and_then(|header| header.strip_prefix(b"Bearer ")))
+        // The scheme is case-insensitive, and any number of spaces follows it (RFC 9110, 11.1 and 11.4).
+        let parts = header.and_then(|header| header.split_first_chunk::<7>());
+        let parts = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"Bearer "));
+        self.authenticate(parts.map(|(_, token)| token.trim_ascii_start()))
     }
 
     /// Connects to `address`: `host:port`, with TLS if the cluster uses it, or the absolute path of a

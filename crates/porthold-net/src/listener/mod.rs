@@ -7,7 +7,7 @@
 //! 2. Established connections never fill it, so a new one is always accepted, and is served or told
 //!    why not.
 //! 3. A pending connection is evicted when it times out, or when it is the oldest on a full port.
-//!    An established one is never evicted.
+//!    An established one is evicted only by its [`MemoryAccount`](crate::MemoryAccount).
 //! 4. A peer that has gone keeps no slot. Its connection is pending again if it closed it, and fails
 //!    once its host has acknowledged nothing for `PEER_TIMEOUT`.
 

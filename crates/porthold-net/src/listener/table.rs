@@ -14,12 +14,16 @@ use porthold_protocol::version::VersionRange;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::memory::{MemoryBudget, Share};
 use crate::negotiation::OutdatedConnection;
+use crate::{MemoryAccount, MemoryCharge, MemoryLimits};
 
 /// A full port evicts no younger connection, so a burst of real clients does not evict itself.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
 /// The TLS key exchanges that one port runs at once, and so the cores that they can take.
 const MAX_KEY_EXCHANGES: usize = 2;
+/// The memory of an accepted connection before it has sent anything: its task and its TLS state.
+const ACCEPTED_CONNECTION_BYTES: usize = 8 << 10;
 
 /// The bounds of one port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +31,7 @@ pub struct ConnectionLimits {
     capacity: usize,
     max_established: usize,
     max_clients: usize,
+    memory: Option<MemoryLimits>,
 }
 
 impl ConnectionLimits {
@@ -39,10 +44,15 @@ impl ConnectionLimits {
     pub fn new(capacity: usize) -> Self {
         assert!(capacity >= 4, "capacity={capacity} is below 4");
         let max_established = capacity - (capacity / 8).max(3);
-        Self { capacity, max_established, max_clients: max_established }
+        Self { capacity, max_established, max_clients: max_established, memory: None }
     }
 
-    /// Lowers the most established connections of kind [`PeerKind::Client`] to `max_clients`.
+    /// Gives the connections accounts within `limits`. By default, an account has no limit.
+    pub fn limit_memory(self, limits: MemoryLimits) -> Self {
+        Self { memory: Some(limits), ..self }
+    }
+
+    /// Lowers the most established connections of peers that are not nodes to `max_clients`.
     pub fn limit_clients(self, max_clients: usize) -> Self {
         Self { max_clients: max_clients.min(self.max_clients), ..self }
     }
@@ -56,7 +66,10 @@ impl ConnectionLimits {
 /// Who is at the other end of an established connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeerKind {
-    /// Any program but a node.
+    /// A client with the read-only token. These get half of the clients' connections, so that they
+    /// never keep out a writer.
+    Reader,
+    /// Any other program but a node.
     Client,
     /// A node of the cluster, which may also use the descriptors that clients cannot.
     Node,
@@ -81,8 +94,9 @@ impl fmt::Display for PortFull {
 
 const PENDING: u8 = 0;
 const EVICTED: u8 = 1;
-const ESTABLISHED_CLIENT: u8 = 2;
-const ESTABLISHED_NODE: u8 = 3;
+const ESTABLISHED_READER: u8 = 2;
+const ESTABLISHED_CLIENT: u8 = 3;
+const ESTABLISHED_NODE: u8 = 4;
 
 #[derive(Debug, Default)]
 struct Status {
@@ -107,7 +121,9 @@ struct State {
     pending: BTreeMap<u64, PendingConnection>,
     last_pending_key: u64,
     established_count: usize,
+    /// Readers included.
     client_count: usize,
+    reader_count: usize,
     /// Evicted connections that are still open.
     closing_count: usize,
     tick_count: u64,
@@ -136,7 +152,8 @@ impl State {
             EVICTED => self.closing_count -= 1,
             _ => {
                 self.established_count -= 1;
-                self.client_count -= usize::from(phase == ESTABLISHED_CLIENT);
+                self.client_count -= usize::from(phase != ESTABLISHED_NODE);
+                self.reader_count -= usize::from(phase == ESTABLISHED_READER);
             }
         }
         phase
@@ -177,6 +194,7 @@ struct Shared {
     state: Mutex<State>,
     closed: Notify,
     handshake_turns: Arc<Semaphore>,
+    memory: Option<Arc<MemoryBudget>>,
 }
 
 impl ConnectionTable {
@@ -187,6 +205,7 @@ impl ConnectionTable {
             state: Mutex::default(),
             closed: Notify::new(),
             handshake_turns: Semaphore::new(MAX_KEY_EXCHANGES).into(),
+            memory: limits.memory.map(MemoryBudget::new),
         }))
     }
 
@@ -217,6 +236,9 @@ impl ConnectionTable {
         }
         for (name, help, value) in counters {
             registry.add_counter(format!("{prefix}_{name}_connections_total"), help, value);
+        }
+        if let Some(budget) = &self.0.memory {
+            budget.collect_metrics(prefix, registry);
         }
     }
 
@@ -256,6 +278,9 @@ impl ConnectionTable {
 
     pub(super) fn add_connection(&self) -> ConnectionPermit {
         let status = Arc::<Status>::default();
+        let account = self.0.memory.as_ref().map(MemoryBudget::open_account).unwrap_or_default();
+        // A failed charge has closed the account, which evicts the connection.
+        let buffers = account.charge(ACCEPTED_CONNECTION_BYTES).unwrap_or_default();
         let mut state = self.0.state.lock();
         state.accepted_total += 1;
         let tick_count = state.tick_count;
@@ -265,6 +290,8 @@ impl ConnectionTable {
             id: state.accepted_total,
             status,
             outdated: OnceLock::new(),
+            account,
+            buffers: buffers.into(),
         }
     }
 }
@@ -276,6 +303,8 @@ pub struct ConnectionPermit {
     id: u64,
     status: Arc<Status>,
     outdated: OnceLock<OutdatedConnection>,
+    account: MemoryAccount,
+    buffers: Mutex<MemoryCharge>,
 }
 
 impl ConnectionPermit {
@@ -291,9 +320,19 @@ impl ConnectionPermit {
         self.id
     }
 
+    /// Returns the account to which a server charges what it holds for this connection.
+    pub fn get_memory_account(&self) -> &MemoryAccount {
+        &self.account
+    }
+
+    /// Charges `bytes` for as long as the connection is open.
+    pub(crate) fn charge_buffers(&self, bytes: usize) -> porthold_core::Result<()> {
+        self.buffers.lock().add_bytes(bytes)
+    }
+
     /// Returns whether [`Self::establish`] has succeeded.
     pub fn is_established(&self) -> bool {
-        self.status.phase.load(Ordering::Acquire) >= ESTABLISHED_CLIENT
+        self.status.phase.load(Ordering::Acquire) >= ESTABLISHED_READER
     }
 
     /// Establishes the connection, unless that is done. Call it before serving an authenticated
@@ -303,12 +342,28 @@ impl ConnectionPermit {
     ///
     /// If the port has no room for a peer of this `kind`.
     pub fn establish(&self, kind: PeerKind) -> Result<(), PortFull> {
+        let (phase, share) = match kind {
+            PeerKind::Reader => (ESTABLISHED_READER, Share::ReadOnly),
+            PeerKind::Client => (ESTABLISHED_CLIENT, Share::ReadWrite),
+            PeerKind::Node => (ESTABLISHED_NODE, Share::Unlimited),
+        };
+        self.enter_phase(phase)?;
+        self.account.raise_share(share);
+        Ok(())
+    }
+
+    fn enter_phase(&self, phase: u8) -> Result<(), PortFull> {
         let Shared { limits, state, closed, .. } = &*self.table.0;
         let mut state = state.lock();
         if self.is_established() {
             return Ok(());
         }
-        let is_client = kind == PeerKind::Client;
+        let (is_reader, is_client) = (phase == ESTABLISHED_READER, phase != ESTABLISHED_NODE);
+        let max_readers = limits.max_clients.div_ceil(2);
+        if is_reader && state.reader_count >= max_readers {
+            state.refused_total += 1;
+            return Err(PortFull { max_connections: max_readers });
+        }
         let is_client_refused = is_client && state.client_count >= limits.max_clients;
         if is_client_refused || state.established_count >= limits.max_established {
             state.refused_total += 1;
@@ -322,7 +377,7 @@ impl ConnectionPermit {
         }
         state.established_count += 1;
         state.client_count += usize::from(is_client);
-        let phase = if is_client { ESTABLISHED_CLIENT } else { ESTABLISHED_NODE };
+        state.reader_count += usize::from(is_reader);
         self.status.phase.store(phase, Ordering::Release);
         Ok(())
     }
@@ -345,7 +400,9 @@ impl ConnectionPermit {
 
     /// Is ready once the connection is evicted, and its owner must close it. One waker is kept.
     pub fn poll_eviction(&self, context: &mut Context<'_>) -> Poll<()> {
-        if self.is_established() {
+        if self.account.poll_closed(context).is_ready() {
+            return Poll::Ready(());
+        } else if self.is_established() {
             return Poll::Pending;
         }
         self.status.eviction_waker.register(context.waker());
@@ -368,6 +425,7 @@ impl ConnectionPermit {
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
+        self.account.close();
         self.table.0.state.lock().leave_phase(&self.status);
         self.table.0.closed.notify_one();
     }

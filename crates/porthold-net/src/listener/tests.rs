@@ -128,3 +128,16 @@ async fn evicts_a_released_connection_only_from_a_full_port() {
         assert_eq!(list_evicted_ids(&permits), expected_ids);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn readers_leave_half_of_the_clients_connections() {
+    let mut listener = create_listener(ConnectionLimits::new(64).limit_clients(8), 30);
+    let mut permits = accept_for(&mut listener, Duration::from_secs(1)).await;
+    let count_established = |permits: &[ConnectionPermit], kind| {
+        permits.iter().filter(|permit| permit.establish(kind).is_ok()).count()
+    };
+    assert_eq!(count_established(&permits[..10], PeerKind::Reader), 4);
+    assert_eq!(count_established(&permits[10..20], PeerKind::Client), 4);
+    permits.remove(0);
+    assert_eq!(count_established(&permits[20..], PeerKind::Reader), 1);
+}

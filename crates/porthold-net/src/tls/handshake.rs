@@ -51,6 +51,11 @@ impl Handshake {
         }
     }
 
+    /// Returns the memory of the input, which the session inherits.
+    pub(crate) fn measure_input(&self) -> usize {
+        self.input.capacity()
+    }
+
     /// Reads once. Cancel safe.
     pub(crate) async fn receive_input(
         &mut self,

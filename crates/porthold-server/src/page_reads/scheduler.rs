@@ -5,11 +5,13 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use porthold_core::{Priority, Result};
+use porthold_core::{PAGE_SIZE, Priority, Result};
+use porthold_net::MemoryCharge;
 use porthold_protocol::page_reads::{ReadReply, ReadRequest, ReplyMessage};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
@@ -25,17 +27,35 @@ const READS_PER_TURN: usize = 48;
 /// Reads that wait for the disk at once. Each takes a slot, and prefetches leave half of them.
 const STORAGE_SLOT_COUNT: usize = 64;
 const CAPACITY_RETRY_INTERVAL: Duration = Duration::from_micros(500);
+/// A request or a reply in a queue, without its payload.
+pub(super) const MESSAGE_BYTES: usize = 256;
+/// A read that has started: its page, and the state of its access to the device.
+const READ_BYTES: usize = PAGE_SIZE + PAGE_SIZE / 2;
+
+/// A reply, and the charge of its memory.
+pub(super) type Reply = (ReplyMessage, MemoryCharge);
+
+/// What a worker returns to a job's session.
+pub(super) enum JobOutcome {
+    Finished(Reply),
+    /// The job has not started, because its session is blocked.
+    Postponed(Box<Job>),
+}
 
 /// A read whose `need_lsn` the node had applied.
 pub(super) struct Job {
     pub id: u64,
     pub request: ReadRequest,
     pub client: u64,
-    pub replies: mpsc::UnboundedSender<ReplyMessage>,
+    pub replies: mpsc::UnboundedSender<JobOutcome>,
+    /// Whether the session has replies enough that its socket does not take. `None` for a node,
+    /// whose window bounds them.
+    pub is_session_blocked: Option<Arc<AtomicBool>>,
+    pub charge: MemoryCharge,
 }
 
 impl Job {
-    fn join_queue(self, queue: &mut FairQueue<Self>) {
+    pub fn join_queue(self, queue: &mut FairQueue<Self>) {
         queue.push(self.client, self.request.priority, self.request.deadline, self);
     }
 
@@ -44,8 +64,22 @@ impl Job {
         self.finish(Err(error));
     }
 
-    fn finish(self, outcome: Result<ReadReply>) {
-        self.replies.send(ReplyMessage { id: self.id, page: self.request.page, outcome }).ok();
+    /// Charges the job's reply. Returns `None` if it is postponed, or its connection is closed.
+    fn prepare_read(mut self) -> Option<Self> {
+        if self.is_session_blocked.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed)) {
+            self.replies.clone().send(JobOutcome::Postponed(Box::new(self))).ok();
+            return None;
+        }
+        self.charge.resize(READ_BYTES).ok()?;
+        Some(self)
+    }
+
+    fn finish(mut self, outcome: Result<ReadReply>) {
+        let payload_bytes = outcome.as_ref().map_or(0, |reply| reply.bytes.len());
+        if self.charge.resize(MESSAGE_BYTES + payload_bytes).is_ok() {
+            let reply = ReplyMessage { id: self.id, page: self.request.page, outcome };
+            self.replies.send(JobOutcome::Finished((reply, self.charge))).ok();
+        }
     }
 }
 
@@ -76,7 +110,7 @@ impl Worker {
                 jobs.pop(|priority| capacity.as_mut().is_none_or(|it| it.try_take(priority, now)))
             });
             let mut read_count = 0;
-            for job in jobs.take(READS_PER_TURN) {
+            for job in jobs.filter_map(Job::prepare_read).take(READS_PER_TURN) {
                 read_count += 1;
                 match shared.handler.start_read(&job.request) {
                     Ok(ReadAttempt::Finished(reply)) => job.finish(Ok(reply)),

@@ -10,7 +10,7 @@ fn create_job(
     page: u64,
     priority: Priority,
     timeout: Duration,
-    replies: &mpsc::UnboundedSender<ReplyMessage>,
+    replies: &mpsc::UnboundedSender<JobOutcome>,
 ) -> Job {
     let request = ReadRequest {
         page: PageId(page),
@@ -22,7 +22,14 @@ fn create_job(
         priority,
         deadline: Instant::now() + timeout,
     };
-    Job { id: page, request, client: 0, replies: replies.clone() }
+    Job {
+        id: page,
+        request,
+        client: 0,
+        replies: replies.clone(),
+        is_session_blocked: None,
+        charge: MemoryCharge::default(),
+    }
 }
 
 /// Records the page of each access to its device. Every read needs two.
@@ -85,7 +92,7 @@ async fn admits_each_access_to_the_device_by_priority_and_only_before_its_deadli
     drop(replies);
     let mut served_pages = Vec::new();
     let mut timeout_count = 0;
-    while let Some(reply) = receiver.recv().await {
+    while let Some(JobOutcome::Finished((reply, _))) = receiver.recv().await {
         match reply.outcome {
             Ok(_) => served_pages.push(reply.page.0),
             Err(Error::Timeout { .. }) => timeout_count += 1,

@@ -17,8 +17,8 @@ use super::placement::{Placement, WorkerSet};
 use super::scheduler::{ProcessorQueue, StorageQueue};
 use super::session::Session;
 
-/// The requests of all clients that may wait for an LSN.
-const MAX_WAITERS: usize = 131_072;
+/// The requests of all clients that may wait for an LSN. Those with the read-only token leave half.
+pub(super) const MAX_WAITERS: usize = 131_072;
 
 /// Serves a [`ReadHandler`] on framed connections. Clones share all state.
 #[derive(Clone)]

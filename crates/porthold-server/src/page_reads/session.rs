@@ -6,15 +6,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt};
-use porthold_core::{Error, Lsn, Result, Shard};
+use porthold_core::{Error, Lsn, Priority, Result, Shard};
 use porthold_net::{
-    DelayQueue, FramedConnection, LazyTimer, PollingTrigger, describe_connection_error,
+    DelayQueue, FramedConnection, LazyTimer, MemoryAccount, MemoryCharge, PollingTrigger,
+    describe_connection_error,
 };
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
@@ -26,10 +28,10 @@ use tokio::time::{Instant, Interval, MissedTickBehavior};
 use tokio_stream::wrappers::WatchStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::fair_queue::FairQueue;
 use super::placement::Placement;
-use super::scheduler::Job;
-use super::server::Counter;
-use super::server::Shared;
+use super::scheduler::{Job, JobOutcome, MESSAGE_BYTES, Reply};
+use super::server::{Counter, MAX_WAITERS, Shared};
 
 const MAX_REQUEST_FRAME_BYTES: usize = 128 << 10;
 /// A frame of this size is sent without waiting for more. One of twice the size takes no further reply.
@@ -44,6 +46,12 @@ const MAX_UNANSWERED: usize = 2 * MAX_CLIENT_WAITERS;
 const MAX_BACKLOG: usize = 65_536;
 /// A client that has sent a request within this many heartbeat intervals hears of all progress.
 const ACTIVE_INTERVALS: u32 = 100;
+/// With this much that its socket has not taken, a client that is not a node gets no further read.
+const BLOCKED_READY_BYTES: usize = 4 * FULL_FRAME_BYTES;
+/// The postponed jobs that return to the worker at once.
+const RESUMED_JOB_COUNT: usize = 64;
+/// After this many requests of a client that is not a node, the session yields to the others.
+const MAX_TURN_REQUESTS: usize = 1024;
 
 pub(super) struct Session {
     shared: Arc<Shared>,
@@ -53,15 +61,21 @@ pub(super) struct Session {
     shard: Option<Shard>,
     connection: FramedConnection,
     client: u64,
-    reply_sender: mpsc::UnboundedSender<ReplyMessage>,
-    finished: mpsc::UnboundedReceiver<ReplyMessage>,
+    account: MemoryAccount,
+    /// The connection's buffers and the session's queues, at their largest since it was last idle.
+    buffers: MemoryCharge,
+    reply_sender: mpsc::UnboundedSender<JobOutcome>,
+    finished: mpsc::UnboundedReceiver<JobOutcome>,
+    /// As [`Job::is_session_blocked`].
+    is_blocked: Option<Arc<AtomicBool>>,
+    postponed: FairQueue<Job>,
     /// The requests that wait for an LSN, by that LSN and their id.
-    waiters: BTreeMap<(Lsn, u64), (ReadRequest, OwnedSemaphorePermit)>,
+    waiters: BTreeMap<(Lsn, u64), (ReadRequest, MemoryCharge, OwnedSemaphorePermit)>,
     /// Polled only while there are waiters, so that progress wakes no other session.
     progress_changes: WatchStream<Option<Progress>>,
-    delayed: DelayQueue<ReplyMessage>,
+    delayed: DelayQueue<Reply>,
     /// The replies that wait for a frame.
-    ready: VecDeque<ReplyMessage>,
+    ready: VecDeque<Reply>,
     ready_bytes: usize,
     unanswered_count: usize,
     /// The last request header and when it arrived, until it is echoed.
@@ -100,7 +114,12 @@ impl Session {
         // Without it, congestion is only noticed later.
         connection.get_ref().limit_unsent_bytes(2 * FULL_FRAME_BYTES as u32).ok();
         let (reply_sender, finished) = mpsc::unbounded_channel();
+        let account = connection.get_ref().get_memory_account();
         Self {
+            buffers: account.create_charge(),
+            is_blocked: account.is_limited().then(Arc::default),
+            postponed: FairQueue::default(),
+            account,
             placement,
             request_count: 0,
             shard,
@@ -152,13 +171,62 @@ impl Session {
 
     /// Resolves once the connection has failed, or its `placement` names another worker.
     fn poll_connection(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        let result = self.poll_messages(context)?;
+        if self.account.is_limited() {
+            self.charge_buffers()?;
+            self.resume_jobs();
+        }
+        result.map(Ok)
+    }
+
+    fn charge_buffers(&mut self) -> Result<()> {
+        let queue_bytes = self.ready.capacity() * size_of::<Reply>();
+        let input_bytes = self.connection.read_buffer().capacity();
+        self.buffers.grow_to(queue_bytes + input_bytes + self.connection.write_buffer().capacity())
+    }
+
+    /// Frees the buffers of a session that has nothing to answer.
+    fn release_buffers(&mut self) -> Result<()> {
+        if self.connection.read_buffer().is_empty() && self.connection.write_buffer().is_empty() {
+            *self.connection.read_buffer_mut() = BytesMut::new();
+            *self.connection.write_buffer_mut() = BytesMut::new();
+            self.ready = VecDeque::new();
+            self.buffers.resize(0)?;
+        }
+        Ok(())
+    }
+
+    /// Stops or continues the session's reads. The outcome of each resumed job wakes it again.
+    fn resume_jobs(&mut self) {
+        let is_blocked = self.ready_bytes >= BLOCKED_READY_BYTES;
+        if let Some(flag) = &self.is_blocked {
+            flag.store(is_blocked, Relaxed);
+        }
+        for job in
+            std::iter::from_fn(|| self.postponed.pop(|_| !is_blocked)).take(RESUMED_JOB_COUNT)
+        {
+            self.placement.worker.push_job(job);
+        }
+    }
+
+    fn receive_requests(&mut self, context: &mut Context<'_>) -> Result<()> {
+        let mut turn_request_count = 0;
         while self.unanswered_count < MAX_BACKLOG
             && let Poll::Ready(frame) = self.connection.poll_next_unpin(context)
         {
             let frame =
                 frame.ok_or_else(|| Error::Unavailable("the client has closed it".into()))?;
-            self.admit_requests(frame.map_err(describe_connection_error)?)?;
+            turn_request_count += self.admit_requests(frame.map_err(describe_connection_error)?)?;
+            if turn_request_count >= MAX_TURN_REQUESTS && self.account.is_limited() {
+                context.waker().wake_by_ref();
+                break;
+            }
         }
+        Ok(())
+    }
+
+    fn poll_messages(&mut self, context: &mut Context<'_>) -> Poll<Result<()>> {
+        self.receive_requests(context)?;
         let is_backlogged = self.unanswered_count >= MAX_BACKLOG;
         self.release_waiters(context);
         while self.ticks.poll_tick(context).is_ready() {
@@ -167,11 +235,16 @@ impl Session {
                 return Poll::Ready(Ok(()));
             }
         }
-        while let Poll::Ready(Some(reply)) = self.finished.poll_recv(context) {
-            // Refusals skip the injected delay, which stands for the time to read a page.
-            match reply.outcome.is_err() || self.shared.delay.is_zero() {
-                true => self.push_ready(reply),
-                false => self.delayed.push(reply),
+        while let Poll::Ready(Some(outcome)) = self.finished.poll_recv(context) {
+            match outcome {
+                // Refusals skip the injected delay, which stands for the time to read a page.
+                JobOutcome::Finished(reply)
+                    if reply.0.outcome.is_err() || self.shared.delay.is_zero() =>
+                {
+                    self.push_ready(reply)
+                }
+                JobOutcome::Finished(reply) => self.delayed.push(reply),
+                JobOutcome::Postponed(job) => job.join_queue(&mut self.postponed),
             }
         }
         loop {
@@ -180,54 +253,73 @@ impl Session {
                 context.waker().wake_by_ref();
             }
             let now = ready!(self.poll_frame_due(context))?;
-            self.write_frame(now);
+            let frame_bytes = self.write_frame(now);
+            // A buffer grows by doubling.
+            self.buffers.grow_to(2 * frame_bytes)?;
         }
     }
 
-    fn admit_requests(&mut self, mut frame: Bytes) -> Result<()> {
+    /// Returns the number of requests in `frame`.
+    fn admit_requests(&mut self, mut frame: Bytes) -> Result<usize> {
         let (header, now) = (RequestHeader::decode(&mut frame)?, Instant::now());
         (self.unechoed, self.batch_interval) =
             (Some((header.clock_micros, now)), header.batch_interval);
         self.unheard_ticks = 0;
         let initial_count = self.request_count;
         let progress = *self.shared.progress.borrow();
+        let is_read_only = self.account.is_read_only();
+        self.buffers.grow_to(2 * frame.len())?;
         while !frame.is_empty() {
-            let (id, request) = ReadRequest::decode(&mut frame, now)?;
+            let (id, mut request) = ReadRequest::decode(&mut frame, now)?;
+            if is_read_only && request.priority == Priority::Commit {
+                request.priority = Priority::Demand;
+            }
             (self.unanswered_count, self.idle_ticks) = (self.unanswered_count + 1, 0);
             self.request_count += 1;
-            self.start_read(id, request, progress);
+            self.start_read(id, request, self.account.charge(MESSAGE_BYTES)?, progress);
         }
-        if self.request_count - initial_count >= MIN_POLLING_MESSAGES {
+        let request_count = self.request_count - initial_count;
+        if request_count >= MIN_POLLING_MESSAGES {
             self.polling.record_message(now.into_std());
         }
-        Ok(())
+        Ok(request_count)
     }
 
     /// `progress` is any recent value of the node's.
-    fn start_read(&mut self, id: u64, request: ReadRequest, progress: Option<Progress>) {
+    fn start_read(
+        &mut self,
+        id: u64,
+        request: ReadRequest,
+        charge: MemoryCharge,
+        progress: Option<Progress>,
+    ) {
         let error = match progress {
             _ if self.unanswered_count > MAX_UNANSWERED => Error::Overloaded { retry_after_ms: 20 },
             None => self.shared.report_unavailable(),
             Some(progress) if request.need_lsn <= progress.applied_lsn => {
                 let (client, replies) = (self.client, self.reply_sender.clone());
-                return self.placement.worker.push_job(Job { id, request, client, replies });
+                let is_session_blocked = self.is_blocked.clone();
+                let job = Job { id, request, client, replies, is_session_blocked, charge };
+                return self.placement.worker.push_job(job);
             }
             Some(_) => {
+                let reserved_count = if self.account.is_read_only() { MAX_WAITERS / 2 } else { 0 };
                 if self.waiters.len() < MAX_CLIENT_WAITERS
+                    && self.shared.waiter_permits.available_permits() > reserved_count
                     && let Entry::Vacant(entry) = self.waiters.entry((request.need_lsn, id))
                     && let Ok(permit) = self.shared.waiter_permits.clone().try_acquire_owned()
                 {
-                    entry.insert((request, permit));
+                    entry.insert((request, charge, permit));
                     return;
                 }
                 Error::Overloaded { retry_after_ms: 100 }
             }
         };
-        self.push_ready(ReplyMessage { id, page: request.page, outcome: Err(error) });
+        self.push_ready((ReplyMessage { id, page: request.page, outcome: Err(error) }, charge));
     }
 
-    fn push_ready(&mut self, reply: ReplyMessage) {
-        self.ready_bytes += measure_reply(&reply);
+    fn push_ready(&mut self, reply: Reply) {
+        self.ready_bytes += measure_reply(&reply.0);
         self.ready.push_back(reply);
     }
 
@@ -239,8 +331,8 @@ impl Session {
             while let Some(waiter) = self.waiters.first_entry()
                 && progress.is_none_or(|progress| progress.applied_lsn >= waiter.key().0)
             {
-                let ((_, id), (request, _)) = waiter.remove_entry();
-                self.start_read(id, request, progress);
+                let ((_, id), (request, charge, _)) = waiter.remove_entry();
+                self.start_read(id, request, charge, progress);
             }
         }
     }
@@ -252,12 +344,18 @@ impl Session {
         if self.unheard_ticks > 4 * KEEPALIVE_INTERVALS {
             return Err(Error::Unavailable("the client is silent".into()));
         }
+        if self.idle_ticks == IDLE_HEARTBEAT_INTERVALS
+            && self.unanswered_count == 0
+            && self.account.is_limited()
+        {
+            self.release_buffers()?;
+        }
         let now = Instant::now();
         let expired: Vec<_> =
-            self.waiters.extract_if(.., |_, (request, _)| request.deadline <= now).collect();
-        for ((_, id), (request, _)) in expired {
+            self.waiters.extract_if(.., |_, (request, ..)| request.deadline <= now).collect();
+        for ((_, id), (request, charge, _)) in expired {
             let outcome = Err(self.shared.report_timeout(&request));
-            self.push_ready(ReplyMessage { id, page: request.page, outcome });
+            self.push_ready((ReplyMessage { id, page: request.page, outcome }, charge));
         }
         let (progress, sent_progress) = (*self.shared.progress.borrow(), self.sent_progress);
         let has_news = progress != sent_progress && self.idle_ticks <= ACTIVE_INTERVALS;
@@ -289,7 +387,8 @@ impl Session {
         }
     }
 
-    fn write_frame(&mut self, now: Instant) {
+    /// Returns the frame's length.
+    fn write_frame(&mut self, now: Instant) -> usize {
         let echo = |(clock, arrival): (u32, Instant)| {
             NonZeroU32::new(clock.wrapping_add((now - arrival).as_micros() as u32))
         };
@@ -300,7 +399,7 @@ impl Session {
         ReplyHeader { echo_micros, progress, shard: self.shard }.encode(output);
         let mut served_count = 0;
         while output.len() - offset < 2 * FULL_FRAME_BYTES
-            && let Some(reply) = self.ready.pop_front()
+            && let Some((reply, _charge)) = self.ready.pop_front()
         {
             self.ready_bytes -= measure_reply(&reply);
             self.unanswered_count -= 1;
@@ -311,6 +410,7 @@ impl Session {
             reply.encode(output);
         }
         end_frame(output, offset);
+        let frame_bytes = output.len() - offset;
         self.shared.counters.add(Counter::Served, served_count);
         self.shared.counters.increment(Counter::Frames);
         if served_count as usize >= MIN_POLLING_MESSAGES {
@@ -318,5 +418,6 @@ impl Session {
         }
         (self.sent_at, self.sent_progress) = (now, progress);
         (self.unsent_ticks, self.is_heartbeat_due) = (0, false);
+        frame_bytes
     }
 }

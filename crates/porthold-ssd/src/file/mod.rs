@@ -63,10 +63,7 @@ impl DirectFile {
         if let Some(directory) = path.parent() {
             fs::create_dir_all(directory)?;
         }
-        let mut options = File::options();
-        options.read(true).write(true).create(true).mode(0o600);
-        let file = Arc::new(options.custom_flags(libc::O_DIRECT | libc::O_NOFOLLOW).open(path)?);
-        file.try_lock()?;
+        let file = Arc::new(open_private_file(path)?);
         if file.metadata()?.len() > file_bytes {
             file.set_len(file_bytes)?;
         }
@@ -89,6 +86,26 @@ impl DirectFile {
         let writer = self.writer.clone();
         spawn_blocking(move || call(&writer)).map(|result| result?).boxed()
     }
+}
+
+/// Opens or creates `path` and locks it. No other user can have the returned file open.
+fn open_private_file(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).mode(0o600);
+    let mut file = options.custom_flags(libc::O_DIRECT | libc::O_NOFOLLOW).open(path)?;
+    file.try_lock()?;
+    let metadata = file.metadata()?;
+    let (owner_uid, own_uid) = (metadata.uid(), rustix::process::geteuid().as_raw());
+    if owner_uid != own_uid {
+        let text = format!("it has owner_uid={owner_uid}, and this process has uid={own_uid}");
+        return Err(io::Error::other(text));
+    } else if metadata.mode() & 0o077 != 0 {
+        // A new mode would not close the descriptors that other users already have.
+        fs::remove_file(path)?;
+        file = options.create_new(true).open(path)?;
+        file.try_lock()?;
+    }
+    Ok(file)
 }
 
 impl FileWriter {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::body::{Bytes, to_bytes};
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -22,7 +23,7 @@ use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::metrics::{Registry, Series};
 use porthold_net::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, HttpConnection, IsolationCause,
-    Listener, PeerKind, PortFull, Transport, VersionMismatch,
+    Listener, MemoryLimits, PeerKind, PortFull, Transport, VersionMismatch,
 };
 use porthold_protocol::version::{BuildVersions, get_cluster_version};
 use porthold_protocol::{
@@ -39,6 +40,12 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each HTTP connection carries one request, so this bounds a slow client.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const VERSION_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// Bounds the header of a request, and its body, which holds a few numbers.
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// A connection's buffers, and the copies of its request.
+const CONNECTION_BYTES: usize = 3 * MAX_REQUEST_BYTES;
+/// About the hot list of a cache of 16 GiB.
+const HOT_LIST_BYTES: usize = 16 << 20;
 
 type Refusal = (StatusCode, String);
 type Server = State<Arc<AdminServer>>;
@@ -77,7 +84,8 @@ impl AdminServer {
         allows_faults: bool,
     ) -> Self {
         let identity = format_node_identity(cluster.get_identity(), &node.name);
-        let limits = ConnectionLimits::new(transport.descriptor_budget().admin_connections);
+        let limits = ConnectionLimits::new(transport.descriptor_budget().admin_connections)
+            .limit_memory(MemoryLimits::ADMIN_PORT);
         Self {
             connections: ConnectionTable::new(limits),
             cluster_file: cluster_file.into(),
@@ -139,9 +147,10 @@ impl AdminServer {
             .route("/finalize", post(finalize_version))
             .route("/reload", post(reload_nodes))
             .route_layer(from_fn(require_version))
-            .route("/status", get(get_status))
-            .route("/cluster", get(get_cluster))
-            .route("/metrics", get(get_metrics))
+            .route("/status", get(get_status).layer(from_fn(charge_response)))
+            .route("/cluster", get(get_cluster).layer(from_fn(charge_response)))
+            .route("/metrics", get(get_metrics).layer(from_fn(charge_response)))
+            .route_layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
             .route_layer(from_fn_with_state(self.clone(), establish_connection))
             // These are answered at once, on a pending connection, so a full port still serves them.
             // `get` includes HEAD, and HAProxy's default method is OPTIONS.
@@ -172,6 +181,7 @@ impl AdminServer {
         else {
             return;
         };
+        let Ok(_buffers) = permit.get_memory_account().charge(CONNECTION_BYTES) else { return };
         let router = TowerToHyperService::new(router);
         let client = (!has_version).then(|| UnversionedClient(stream.describe_client()));
         let exemption = TimeoutExemption::default();
@@ -186,6 +196,7 @@ impl AdminServer {
         let connection = builder
             .keep_alive(false)
             .half_close(true)
+            .max_buf_size(MAX_REQUEST_BYTES)
             .serve_connection(TokioIo::new(stream), service);
         let mut connection = pin!(connection);
         loop {
@@ -197,7 +208,8 @@ impl AdminServer {
         }
     }
 
-    fn authorize(&self, headers: &HeaderMap, required: Access) -> Result<(), Refusal> {
+    /// Returns the request's access, if it is at least `required`.
+    fn authorize(&self, headers: &HeaderMap, required: Access) -> Result<Access, Refusal> {
         let authorization = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
         match self.transport.credentials().authenticate_header(authorization) {
             None => Err((StatusCode::UNAUTHORIZED, "the bearer token is missing or wrong".into())),
@@ -212,7 +224,7 @@ impl AdminServer {
                     format!("the port belongs to {}", self.identity),
                 ))
             }
-            Some(_) => Ok(()),
+            Some(access) => Ok(access),
         }
     }
 
@@ -317,11 +329,34 @@ async fn establish_connection(
     Extension(permit): Extension<Arc<ConnectionPermit>>,
     request: Request,
     next: Next,
+) -> Response {
+    let admission = server.authorize(request.headers(), Access::ReadOnly).and_then(|access| {
+        let kind = if access == Access::ReadOnly { PeerKind::Reader } else { PeerKind::Client };
+        let refuse = |full: PortFull| (StatusCode::SERVICE_UNAVAILABLE, full.to_string());
+        permit.establish(kind).map_err(refuse)
+    });
+    let mut response = match admission {
+        Ok(()) => next.run(request).await,
+        Err(refusal) => refusal.into_response(),
+    };
+    if response.status() == StatusCode::UNAUTHORIZED {
+        // RFC 9110, 15.5.2 requires a challenge.
+        response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}
+
+/// Charges a reply that is built without waiting, until the socket has taken it.
+async fn charge_response(
+    Extension(permit): Extension<Arc<ConnectionPermit>>,
+    request: Request,
+    next: Next,
 ) -> Result<Response, Refusal> {
-    server.authorize(request.headers(), Access::ReadOnly)?;
-    let refuse = |full: PortFull| (StatusCode::SERVICE_UNAVAILABLE, full.to_string());
-    permit.establish(PeerKind::Client).map_err(refuse)?;
-    Ok(next.run(request).await)
+    let (parts, body) = next.run(request).await.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.expect("the body is in memory");
+    // Its buffer has grown by doubling.
+    let charge = permit.get_memory_account().charge(2 * bytes.len()).map_err(convert_error)?;
+    Ok(Response::from_parts(parts, charge.attach_to(bytes).into()))
 }
 
 fn answer_check(is_passing: bool) -> (StatusCode, &'static str) {
@@ -369,9 +404,13 @@ async fn explain_read(
 
 async fn export_hot_list(
     State(server): Server,
+    Extension(permit): Extension<Arc<ConnectionPermit>>,
     Json(request): Json<HotListRequest>,
-) -> Result<Vec<u8>, Refusal> {
-    server.role.export_hot_list(request).await.map_err(convert_error)
+) -> Result<Bytes, Refusal> {
+    let export = async move { server.role.export_hot_list(request).await };
+    let reply = permit.get_memory_account().build_reply(HOT_LIST_BYTES, export, Vec::capacity);
+    let (list, charge) = reply.await.map_err(convert_error)?;
+    Ok(charge.attach_to(list.into()))
 }
 
 async fn execute_command(

@@ -1,0 +1,52 @@
+# The memory that a port holds for its clients
+
+**Problem.** Each limit of the gRPC port was for one connection: 4,096 calls, a window of 64 MiB, 8,192 fetches. Nothing bounded their sum.
+With no token, 150 connections ended a node that had 1 GiB. With the read-only token, one connection did.
+
+**Decision.** `porthold_net::MemoryAccount`. Each connection has an account in one of four shares, chosen by its token: unauthenticated,
+read-only, read-write, and unlimited. The last is for nodes and for the calls of a writer, whose number the cluster file bounds. They skip all
+counting, so the main job pays one atomic load for each charge.
+
+- **Small charges never wait.** A full share closes its largest connection instead. That is max-min fairness: a client with a few requests
+  is never the largest. Before authentication the score is bytes times age, because a flood can match a real client's size but not its youth.
+- **Large replies wait in turn**, before they are built. Forty computes that start together each need a page set of up to 21 MB, and would
+  otherwise close each other. The build runs in a task of its own that keeps the turn, or a client could cancel calls to pile up blocking threads.
+- **Fetches are postponed.** A worker returns the job of a session that has 192 KiB of unsent replies. The job keeps its priority and deadline.
+
+## Measuring what HTTP/2 holds
+
+`h2`, hyper and tonic report no memory, and each of these was a way around a charge that covers only payloads:
+
+| Memory | How it is charged |
+|---|---|
+| A queued reply, after its handler has ended | The charge owns the `Bytes` of the frame |
+| A queued refusal, which has only headers | The charge owns the bytes of the `grpc-status` value. It is marked sensitive, or HPACK's table would keep it |
+| All input is decoded before any call is reported | The stream yields after 256 bytes before authentication, and after 1 KiB with the read-only token |
+| Tables of streams and frames, which never shrink | By their peak |
+| Request data in the window of 64 MiB | A task moves it to a charged queue as it arrives |
+| tonic allocates a message's declared length, and `PacketReader` a packet's, up to 1.5 GiB | The read-only token's messages have at most 4 KiB, in one fragment |
+| A queued fragment is a slice of its whole packet | It is copied, for a limited account |
+
+## Options that lost
+
+None of these was built. Each failed on reading the code.
+
+- **A semaphore on the three bulk methods.** It leaves subscriptions, refusals, request bodies and every later method.
+- **Closing a connection at its first refused call.** The reset can destroy the refusal, which a client needs in order to report a wrong token.
+- **A count of pending connections.** A few hundred would fit the memory, but then a fleet that reconnects evicts itself after 100 ms.
+- **Small windows until authentication.** hyper fixes them before the first call, and appends need 16 MiB.
+- **A window of running fetches for each session.** Prefetches that wait for spare capacity would fill it, and stop demand reads.
+
+## The test's limit
+
+`unread_replies_exhaust_node_memory.py` compares each node's resident peak (`VmHWM`) with the manual's rule. A first form used the rule as
+`RLIMIT_DATA`, which counts address space: an idle log node has 245 MiB of that for 69 MiB of memory, and a compute cannot start. With mimalloc's
+default arenas the log nodes passed at 453 of 476 MiB. With arenas of 32 MiB they aborted, at a resident peak of 242 MiB.
+
+## What remains
+
+- Holders of one token can close each other's connections, and queue each other's large replies.
+- A client with the read-write token can claim to be a node. The relay, peer-read, membership and write-lock services require that token, and
+  are charged only for their connection.
+- A single record is in memory whole, whoever reads it.
+- CPU and bandwidth have no shares.
