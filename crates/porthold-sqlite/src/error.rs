@@ -45,12 +45,10 @@ pub(crate) enum VfsError {
         "this statement did not run, because an earlier sqlite3_serialize returned an incomplete image: {0}"
     )]
     IncompleteImage(String),
-    #[error("this statement was rolled back with the transaction of an earlier script that failed")]
-    PendingRollback,
-    #[error(
-        "this statement did not run, because an earlier error rolled back the transaction: {0}"
-    )]
-    UnreportedRollback(String),
+    #[error("an earlier error has ended the transaction, so run ROLLBACK: {0}")]
+    FailedTransaction(String),
+    #[error("the statement may have been compiled with an incomplete schema: {0}")]
+    IncompleteSchema(String),
     #[error(
         "this statement did not run, because the connection still has the pages of a failed write; close its cursors and blobs"
     )]

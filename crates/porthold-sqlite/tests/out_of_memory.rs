@@ -1,4 +1,4 @@
-//! Fails each of a script's allocations in turn. It replaces SQLite's allocator, so it has its own process.
+//! Fails each allocation of a write or a script in turn. It replaces SQLite's allocator, so it has its own process.
 #![allow(unsafe_code, reason = "SQLite's allocator has only a C interface")]
 
 #[expect(dead_code, reason = "this test uses part of the fixture")]
@@ -7,7 +7,7 @@ mod fixture;
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
 
 use rusqlite::ffi::*;
 
@@ -29,13 +29,50 @@ unsafe extern "C" fn allocate_memory(size: c_int) -> *mut c_void {
 }
 
 fn install_allocator() {
+    static INSTALLATION: Once = Once::new();
     // SAFETY: SQLite is not initialized yet, and it copies the methods.
-    unsafe {
+    INSTALLATION.call_once(|| unsafe {
         let mut methods: sqlite3_mem_methods = std::mem::zeroed();
         assert_eq!(sqlite3_config(SQLITE_CONFIG_GETMALLOC, &raw mut methods), SQLITE_OK);
         ALLOCATE.set(methods.xMalloc.replace(allocate_memory).unwrap()).unwrap();
         assert_eq!(sqlite3_config(SQLITE_CONFIG_MALLOC, &raw const methods), SQLITE_OK);
         assert_eq!(sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0), SQLITE_OK);
+    });
+}
+
+#[test]
+fn failed_allocation_neither_splits_a_transaction_nor_hides_its_commit() {
+    install_allocator();
+    let primary = Cluster::new().start_primary();
+    let (reader, connection) = (primary.create_accounts(10), primary.connect());
+    connection.execute_batch("CREATE VIRTUAL TABLE notes USING fts5(text)").unwrap();
+    for is_in_transaction in [false, true] {
+        for index in 0.. {
+            let total = get_total(&reader);
+            if is_in_transaction {
+                connection.execute_batch(&format!("BEGIN; {DEPOSIT}")).unwrap();
+            }
+            let mut statement = connection.prepare("INSERT INTO notes VALUES ('paid')").unwrap();
+            let count_notes = || query_value::<i64>(&reader, "SELECT count(*) FROM notes");
+            let note_count = count_notes();
+            REMAINING_COUNT.set(index);
+            let result = statement.execute([]);
+            let unused_count = REMAINING_COUNT.replace(u64::MAX);
+            let context = format!("index={index} is_in_transaction={is_in_transaction} {result:?}");
+            if is_in_transaction {
+                assert!(!connection.is_autocommit(), "{context}");
+                let is_committed = connection.execute_batch("COMMIT").is_ok();
+                assert_eq!(get_total(&reader) - total, i64::from(is_committed), "{context}");
+            }
+            let code = result.as_ref().err().and_then(rusqlite::Error::sqlite_extended_error_code);
+            if code != Some(SQLITE_IOERR_FSYNC) {
+                assert_eq!(count_notes() - note_count, i64::from(result.is_ok()), "{context}");
+            }
+            if unused_count > 0 {
+                assert!(result.is_ok() && index > 3, "{context}");
+                break;
+            }
+        }
     }
 }
 

@@ -42,8 +42,7 @@ def add_reason(error: sqlite3.Error) -> None:
         return
     reported_code = _open_library().porthold_sqlite_take_error_code()
     is_same_code = code & _PRIMARY_CODE_MASK == reported_code & _PRIMARY_CODE_MASK
-    # At a virtual table's first use, SQLite replaces the extension's code with SQLITE_ABORT.
-    if reported_code == 0 or not (is_same_code or code == sqlite3.SQLITE_ABORT):
+    if not is_same_code:
         return
     reason = _query_reason()
     if reason not in str(error):

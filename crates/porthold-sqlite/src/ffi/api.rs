@@ -69,7 +69,6 @@ declare_api! {
     17 collation_needed / sqlite3_collation_needed (*mut sqlite3, *mut c_void, *const c_void) -> c_int;
     22 column_count / sqlite3_column_count (*mut sqlite3_stmt) -> c_int;
     29 column_int64 / sqlite3_column_int64 (*mut sqlite3_stmt, c_int) -> i64;
-    30 column_name / sqlite3_column_name (*mut sqlite3_stmt, c_int) -> *const c_char;
     36 column_text / sqlite3_column_text (*mut sqlite3_stmt, c_int) -> *const c_char;
     40 commit_hook / sqlite3_commit_hook (*mut sqlite3, *const c_void, *mut c_void) -> *mut c_void;
     48 data_count / sqlite3_data_count (*mut sqlite3_stmt) -> c_int;
@@ -131,7 +130,6 @@ declare_api! {
     198 msize / sqlite3_msize (*mut c_void) -> u64;
     204 value_dup / sqlite3_value_dup (*const sqlite3_value) -> *mut sqlite3_value;
     205 value_free / sqlite3_value_free (*mut sqlite3_value);
-    212 db_cacheflush / sqlite3_db_cacheflush (*mut sqlite3) -> c_int;
     215 expanded_sql / sqlite3_expanded_sql (*mut sqlite3_stmt) -> *mut c_char;
     216 set_last_insert_rowid / sqlite3_set_last_insert_rowid (*mut sqlite3, i64);
     245 uri_key / sqlite3_uri_key (*const c_char, c_int) -> *const c_char;

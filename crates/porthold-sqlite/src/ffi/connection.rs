@@ -4,8 +4,8 @@ use std::ffi::{CStr, c_int};
 use std::ptr::{null, null_mut};
 
 use rusqlite::ffi::{
-    SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_FCNTL_FILE_POINTER, SQLITE_OK, SQLITE_OPEN_READWRITE,
-    SQLITE_TXN_NONE, sqlite3, sqlite3_file, sqlite3_stmt,
+    SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_WRITABLE_SCHEMA, SQLITE_FCNTL_FILE_POINTER,
+    SQLITE_OK, SQLITE_OPEN_READWRITE, SQLITE_TXN_NONE, sqlite3, sqlite3_file, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api, get_authorizer_setter};
@@ -66,14 +66,6 @@ impl RawConnection {
         unsafe { (get_api().interrupt)(self.0) }
     }
 
-    /// Makes SQLite write its changed pages and drop its cached ones. After a failed write, it
-    /// fails the next statement and rolls back.
-    pub fn flush_page_cache(self) {
-        // SAFETY: see `new`.
-        unsafe { (get_api().db_cacheflush)(self.0) };
-        self.drop_cached_pages();
-    }
-
     /// Makes SQLite drop the cached pages that are neither changed nor in use.
     pub fn drop_cached_pages(self) {
         // SAFETY: see `new`.
@@ -128,11 +120,18 @@ impl RawConnection {
 
     /// Applies `new_value`, if there is one, and returns whether foreign keys are enforced.
     pub fn configure_foreign_keys(self, new_value: Option<bool>) -> bool {
+        self.configure_option(SQLITE_DBCONFIG_ENABLE_FKEY, new_value)
+    }
+
+    /// Applies `new_value`, if there is one, and returns whether `PRAGMA writable_schema` is on.
+    pub fn configure_writable_schema(self, new_value: Option<bool>) -> bool {
+        self.configure_option(SQLITE_DBCONFIG_WRITABLE_SCHEMA, new_value)
+    }
+
+    fn configure_option(self, option: c_int, new_value: Option<bool>) -> bool {
         let (request, mut value): (c_int, c_int) = (new_value.map_or(-1, c_int::from), 0);
-        // SAFETY: see `new`. The option takes an integer and a pointer to one.
-        unsafe {
-            (get_api().db_config)(self.0, SQLITE_DBCONFIG_ENABLE_FKEY, request, &raw mut value)
-        };
+        // SAFETY: see `new`. Both options take an integer and a pointer to one.
+        unsafe { (get_api().db_config)(self.0, option, request, &raw mut value) };
         value != 0
     }
 

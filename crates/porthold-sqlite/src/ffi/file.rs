@@ -11,7 +11,7 @@ use super::fork::{check_process, is_forked};
 use super::incremental_vacuum::run_incremental_vacuum;
 use super::open_file::OpenFile;
 use super::refusals::find_pragma_refusal;
-use super::report::{format_message, get_last_error, report_error};
+use super::report::{format_message, report_error};
 use super::vfs::VFS_NAME;
 use crate::error::{VfsError, VfsResult};
 use crate::write_set::SECTOR_BYTES;
@@ -135,19 +135,23 @@ unsafe fn run_method(
     };
     // This also ends an open transaction: SQLite calls `xFetch` before it looks in its own cache.
     let result = check_process().and_then(|()| Ok(file.session.store.check_running()?));
-    let result = result.and_then(|()| file.check_pending_rollback());
     let Err(error) = result.and_then(|()| method(file)) else { return SQLITE_OK };
     let code = report_error(&error, get_code(&error));
-    file.record_failure(error, code)
+    // The connection of a forked child is its parent's.
+    if !is_forked() {
+        file.record_failure(error, code);
+    }
+    code
 }
 
-/// Like [`run_method`], for a lock or a read. It repeats a read error, whose reason is already reported.
+/// Like [`run_method`], for a method that a rollback does not need: a lock, a read or a commit. It is
+/// refused for a statement or a transaction that has failed.
 ///
 /// # Safety
 ///
 /// As for [`get_state`].
 #[inline]
-unsafe fn run_read_method(
+unsafe fn run_checked_method(
     file: *mut sqlite3_file,
     get_code: impl FnOnce(&VfsError) -> c_int,
     method: impl FnOnce(&mut OpenFile) -> VfsResult<()>,
@@ -155,12 +159,15 @@ unsafe fn run_read_method(
     // SAFETY: guaranteed by the caller.
     unsafe {
         if let Ok(state) = get_state(file)
-            && state.has_pending_read_error()
+            && let Some(code) = state.get_tracer().and_then(|tracer| tracer.repeat_failure())
         {
-            let reason = get_last_error().unwrap_or_default();
-            return state.record_hidden_error(&reason, SQLITE_IOERR_READ);
+            return code;
         }
-        run_method(file, get_code, method)
+        run_method(file, get_code, |state| {
+            state.check_transaction_usable()?;
+            state.get_tracer().map_or(Ok(()), |tracer| tracer.check_schema())?;
+            method(state)
+        })
     }
 }
 
@@ -192,7 +199,7 @@ unsafe extern "C" fn read_file(
             is_complete = file.read_bytes(offset as u64, output)?;
             Ok(())
         };
-        let code = run_read_method(file, |_| SQLITE_IOERR_READ, read);
+        let code = run_checked_method(file, |_| SQLITE_IOERR_READ, read);
         if is_complete { code } else { SQLITE_IOERR_SHORT_READ }
     }
 }
@@ -244,7 +251,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         _ => Ok(()),
     };
     // SAFETY: SQLite passes an open file.
-    unsafe { run_read_method(file, get_code, lock) }
+    unsafe { run_checked_method(file, get_code, lock) }
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
@@ -283,7 +290,7 @@ unsafe extern "C" fn control_file(
                 run_method(file, get_code, OpenFile::check_commit)
             }
             SQLITE_FCNTL_COMMIT_PHASETWO => {
-                let code = run_method(file, get_commit_code, OpenFile::commit_changes);
+                let code = run_checked_method(file, get_commit_code, OpenFile::commit_changes);
                 if code != SQLITE_OK
                     && let Some(file) = get_state_for_release(file)
                 {
@@ -380,7 +387,7 @@ unsafe extern "C" fn fetch_page(
             }
             Ok(())
         };
-        run_read_method(file, |_| SQLITE_IOERR_READ, fetch)
+        run_checked_method(file, |_| SQLITE_IOERR_READ, fetch)
     }
 }
 

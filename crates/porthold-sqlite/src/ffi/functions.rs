@@ -4,6 +4,7 @@ use std::ffi::{CStr, OsStr, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr::{null, null_mut};
+use std::rc::Rc;
 use std::time::Duration;
 
 use porthold_core::Lsn;
@@ -22,7 +23,7 @@ use super::open_file::OpenFile;
 use super::permissions::{check_file_permission, check_write_permission};
 use super::report::{add_vfs_reason, format_message, get_last_error, report_error};
 use super::script::{execute_script, explain_script};
-use super::trace::create_late_interrupt_error;
+use super::trace::{Tracer, create_late_interrupt_error};
 use crate::error::{VfsError, VfsResult};
 use crate::export::export_file;
 use crate::options::ConnectionOptions;
@@ -89,6 +90,7 @@ pub(super) fn register_functions(connection: RawConnection) -> c_int {
 pub(super) struct Call<'a> {
     pub connection: RawConnection,
     pub schema: &'a CStr,
+    pub tracer: Rc<Tracer>,
     pub database: Database,
     pub options: ConnectionOptions,
     /// The LSN of the connection's open transaction, or of its `lsn` parameter.
@@ -145,7 +147,7 @@ impl Call<'_> {
     /// Returns the `token` of a commit. If the calling statement is interrupted, its next step would
     /// fail with `SQLITE_INTERRUPT`, as after a rollback, and drivers then discard the row.
     pub fn report_commit(&self, token: Lsn) -> Result<Lsn> {
-        self.with_file(|file| file.get_tracer().map(|tracer| tracer.record_commit(token)));
+        self.tracer.record_commit(token);
         let result = self.connection.check_interrupt();
         result.map(|()| token).map_err(|_| create_late_interrupt_error(token).into())
     }
@@ -270,7 +272,8 @@ unsafe fn run_function<T: Output>(
             0 => &[],
             _ => std::slice::from_raw_parts(values, count as usize),
         };
-        match create_call(connection, values).and_then(|call| function(&call)) {
+        let run_call = |call: Call<'_>| call.tracer.run_as_application(|| function(&call));
+        match create_call(connection, values).and_then(run_call) {
             Ok(output) => output.set_result(context),
             Err(error) => {
                 (api.result_error)(context, format_message(&error).as_ptr(), -1);
@@ -306,6 +309,7 @@ fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> Resu
         Some(Call {
             connection,
             schema,
+            tracer: file.get_tracer()?.clone(),
             database: file.database.clone(),
             options,
             snapshot_lsn,
@@ -317,6 +321,7 @@ fn create_call(connection: RawConnection, values: &[*mut sqlite3_value]) -> Resu
     let mut call = call.ok_or_else(|| VfsError::Refused(text.into()))?;
     call.database.store().check_running()?;
     let result = call.with_file(OpenFile::check_earlier_commit).and_then(|()| {
+        call.with_file(|file| file.check_transaction_usable())?;
         if matches!(call.options.position, Position::At(_)) {
             return Ok(());
         }

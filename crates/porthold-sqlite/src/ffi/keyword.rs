@@ -16,6 +16,43 @@ pub(super) fn split_keyword(mut sql: &[u8]) -> (String, &[u8]) {
     (String::from_utf8_lossy(word).to_ascii_uppercase(), rest)
 }
 
+/// Returns the first word or quoted name of `sql`, without its quotes, and the text after it.
+pub(super) fn split_name(mut sql: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+    let is_in_word =
+        |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 0x80..);
+    loop {
+        sql = match sql {
+            [] => return None,
+            [b'-', b'-', rest @ ..] => skip_past(rest, b"\n"),
+            [b'/', b'*', rest @ ..] => skip_past(rest, b"*/"),
+            [b'[', rest @ ..] => return Some(split_quoted(rest, b']')),
+            [quote @ (b'"' | b'\'' | b'`'), rest @ ..] => return Some(split_quoted(rest, *quote)),
+            [byte, rest @ ..] if !is_in_word(byte) => rest,
+            _ => break,
+        };
+    }
+    let (word, rest) = sql.split_at(sql.iter().take_while(|byte| is_in_word(byte)).count());
+    Some((word.to_vec(), rest))
+}
+
+/// `text` follows an opening quote. A doubled `quote` is part of the name.
+fn split_quoted(mut text: &[u8], quote: u8) -> (Vec<u8>, &[u8]) {
+    let mut name = Vec::new();
+    loop {
+        text = match text {
+            [first, second, rest @ ..] if [*first, *second] == [quote; 2] => {
+                name.push(quote);
+                rest
+            }
+            [byte, rest @ ..] if *byte != quote => {
+                name.push(*byte);
+                rest
+            }
+            _ => return (name, text.get(1..).unwrap_or_default()),
+        };
+    }
+}
+
 /// Returns whether the first statement of `sql`, if it has one, only reads and writes rows.
 pub(super) fn is_data_statement(sql: &[u8]) -> bool {
     const KEYWORDS: [&str; 8] =

@@ -1,20 +1,17 @@
 //! The state of one open database file, and what each of SQLite's requests does to it.
 
 use std::ffi::{CStr, c_int, c_void};
-use std::fmt::Display;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_embed::{OpenMode, PageGuard, Position};
 use rusqlite::ffi::{
-    SQLITE_ABORT, SQLITE_FULL, SQLITE_IOERR_LOCK, SQLITE_IOERR_READ, SQLITE_IOERR_TRUNCATE,
-    SQLITE_IOERR_WRITE, sqlite3, sqlite3_file, sqlite3_stmt,
+    SQLITE_FULL, SQLITE_IOERR_TRUNCATE, SQLITE_IOERR_WRITE, sqlite3, sqlite3_file, sqlite3_stmt,
 };
 
 use super::connection::RawConnection;
 use super::dry_run::DryRunConnection;
-use super::failed_statements::FailedStatements;
 use super::lock_wait::LockWait;
 use super::module_blobs::{check_modules, wrap_modules};
 use super::private_state::TraceLayout;
@@ -70,12 +67,6 @@ pub(super) struct OpenFile {
     has_failed_write: bool,
     /// Whether a commit has failed under this shared lock. SQLite had already dropped its journal.
     has_failed_commit: bool,
-    /// Whether the current explicit transaction has compiled `PRAGMA table_list`, which connects each
-    /// virtual table and ignores its read errors, although they roll back the transaction.
-    pub has_listed_tables: bool,
-    /// The reason for a rollback that SQLite may have ignored, or that is deferred because it would.
-    unreported_rollback: Option<String>,
-    failed_statements: FailedStatements,
     /// The writes that were incomplete at a rollback under this shared lock.
     rolled_back_writes: Vec<*mut sqlite3_stmt>,
     /// Whether a rollback has kept the shared lock for a blob. If that was a virtual table's, SQLite
@@ -86,9 +77,6 @@ pub(super) struct OpenFile {
     /// Whether another database's R-tree can leak the lock, which this file is not told of. Every
     /// read then marks the running statements.
     has_foreign_rtree: bool,
-    /// Whether a failed script's transaction could not be rolled back. Every file method then fails,
-    /// which makes SQLite roll back.
-    pub is_rollback_pending: bool,
     /// The role to take once the connection is known to be allowed: a refusal must fence nobody.
     pending_mode: Option<OpenMode>,
     /// Whether the connection's locking mode can be exclusive without a pragma that the VFS refuses.
@@ -138,14 +126,10 @@ impl OpenFile {
             unreported_failure: None,
             has_failed_write: false,
             has_failed_commit: false,
-            has_listed_tables: false,
-            unreported_rollback: None,
             may_have_leaked_lock: false,
             has_inherited_lock: false,
             has_foreign_rtree: false,
-            failed_statements: FailedStatements::default(),
             rolled_back_writes: Vec::new(),
-            is_rollback_pending: false,
             pending_mode: Some(uri_options.mode),
             may_inherit_locking_mode: false,
             may_serialize: false,
@@ -269,13 +253,9 @@ impl OpenFile {
         if has_value {
             self.verified_scripts.record_pragma(name);
         }
-        match &name.to_bytes().to_ascii_lowercase()[..] {
-            b"page_count" => {
-                self.may_serialize = true;
-                self.image_page_size = self.get_page_size();
-            }
-            b"table_list" => self.has_listed_tables |= !self.get_connection().is_autocommit(),
-            _ => {}
+        if name.to_bytes().eq_ignore_ascii_case(b"page_count") {
+            self.may_serialize = true;
+            self.image_page_size = self.get_page_size();
         }
     }
 
@@ -292,11 +272,12 @@ impl OpenFile {
             && self.get_connection().may_commit_in_reset();
     }
 
-    /// Records the failure of a file method, whose code is `code`, and returns the code for SQLite.
-    pub fn record_failure(&mut self, error: VfsError, code: c_int) -> c_int {
-        // The read of the header during the open has no transaction, and no connection yet.
-        if code == SQLITE_IOERR_READ && self.session.get_snapshot_lsn().is_some() {
-            self.failed_statements.record_error(self.get_connection());
+    /// Records the failure of a file method, whose code is `code`.
+    #[cold]
+    pub fn record_failure(&mut self, error: VfsError, code: c_int) {
+        // The read of the header during the open has no connection yet.
+        if let Some(tracer) = self.get_tracer() {
+            tracer.record_failed_call(&error, code);
         }
         if [SQLITE_IOERR_WRITE, SQLITE_IOERR_TRUNCATE, SQLITE_FULL].contains(&code)
             && self.session.has_write_lock()
@@ -305,7 +286,6 @@ impl OpenFile {
             self.guard_uncommitted_pages();
         }
         self.record_early_results();
-        let result_code = self.record_hidden_error(&error, code);
         if let Some(pipeline) = &mut self.session.pipeline {
             pipeline.failure.get_or_insert(error);
         } else if std::mem::take(&mut self.returns_rows_early) {
@@ -314,7 +294,6 @@ impl OpenFile {
         } else if self.session.get_snapshot_lsn().is_some() && self.is_serializing() {
             self.unreported_failure = Some(VfsError::IncompleteImage(error.to_string()));
         }
-        result_code
     }
 
     pub fn record_failed_commit(&mut self) {
@@ -347,71 +326,16 @@ impl OpenFile {
         }
     }
 
-    /// Makes the next statement fail with `reason`, and roll back.
-    pub fn defer_rollback(&mut self, reason: &str) {
-        self.unreported_rollback = Some(reason.into());
-    }
-
     /// Returns whether SQLite's pager is in its error state. Until the last cursor closes, it serves the
     /// changed header, and fails other reads with no call to the VFS.
     #[inline]
     pub fn has_uncommitted_pages(&self) -> bool {
-        // A pending rollback needs the next statement to run, and to fail.
-        self.has_failed_commit
-            || self.has_failed_write
-                && (!self.is_rollback_pending || self.get_connection().is_autocommit())
+        self.has_failed_commit || self.has_failed_write
     }
 
-    /// Makes the next statement fail if SQLite might ignore an error, and returns the code for SQLite.
-    ///
-    /// An I/O error rolls back, and a driver sends no `COMMIT` after that. `SQLITE_ABORT` does not, so
-    /// it defers the rollback to the statement that reports it.
-    #[cold]
-    pub fn record_hidden_error(&mut self, reason: &dyn Display, code: c_int) -> c_int {
-        if ![SQLITE_IOERR_READ, SQLITE_IOERR_LOCK].contains(&code) || !self.may_hide_rollback() {
-            return code;
-        }
-        self.unreported_rollback
-            .get_or_insert_with(|| format!("SQLite may have ignored a read error: {reason}"));
-        // Any other compilation reports a virtual table's error, which keeps its code.
-        let is_ignored = self.get_connection().is_loading_statistics() || self.has_listed_tables;
-        if is_ignored { SQLITE_ABORT } else { code }
-    }
-
-    /// Returns whether an I/O error would roll back an explicit transaction, and might fail no call.
-    /// SQLite ignores one as it loads statistics, and as `PRAGMA table_list` connects virtual tables.
-    fn may_hide_rollback(&self) -> bool {
-        if self.pending_mode.is_some()
-            || self.session.pipeline.is_some()
-            || self.get_connection().is_autocommit()
-        {
-            return false;
-        }
-        self.get_connection().is_loading_statistics()
-            || self.get_tracer().is_some_and(|tracer| tracer.is_compiling())
-                && self.get_connection().has_unchecked_query()
-    }
-
-    /// Returns the error for such a rollback, unless SQLite might ignore this one too.
     #[inline]
-    pub fn find_unreported_rollback(&self) -> Option<VfsError> {
-        let reason = self.unreported_rollback.as_ref()?;
-        let is_compiling = self.get_tracer().is_some_and(|tracer| tracer.is_compiling());
-        (!is_compiling).then(|| VfsError::UnreportedRollback(reason.clone()))
-    }
-
-    /// Fails, once, with that error.
-    pub fn check_unreported_rollback(&mut self) -> VfsResult<()> {
-        let Some(error) = self.find_unreported_rollback() else { return Ok(()) };
-        self.unreported_rollback = None;
-        Err(error)
-    }
-
-    /// Returns whether the running statement has had a read error, and so must not lock or read again.
-    #[inline]
-    pub fn has_pending_read_error(&mut self) -> bool {
-        !self.failed_statements.is_empty()
-            && self.failed_statements.is_error_pending(self.get_connection())
+    pub fn check_transaction_usable(&self) -> VfsResult<()> {
+        self.get_tracer().map_or(Ok(()), |tracer| tracer.check_transaction_usable())
     }
 
     fn is_serializing(&self) -> bool {
@@ -446,30 +370,12 @@ impl OpenFile {
         self.unreported_failure.take().map_or(Ok(()), Err)
     }
 
-    /// Fails while the transaction of a failed script is open.
-    #[inline]
-    pub fn check_pending_rollback(&mut self) -> VfsResult<()> {
-        if !self.is_rollback_pending {
-            return Ok(());
-        }
-        // A transaction that has no lock on the file ends with no call of `release_lock`.
-        if self.session.get_snapshot_lsn().is_none() {
-            self.is_rollback_pending = false;
-            if self.get_connection().is_autocommit() {
-                return Ok(());
-            }
-        }
-        Err(VfsError::PendingRollback)
-    }
-
     pub fn acquire_shared_lock(&mut self) -> VfsResult<()> {
         self.lock_wait.check_failure()?;
         self.check_earlier_commit()?;
         self.check_locking_mode()?;
         self.complete_open()?;
         self.restore_tracer()?;
-        // A statement that SQLite has compiled again starts with no trace event.
-        self.check_unreported_rollback()?;
         self.session.begin_read()?;
         self.must_invalidate_page_cache |= self.session.take_page_cache_staleness();
         // The lock is the last request whose failure `sqlite3_serialize` reports.
@@ -494,9 +400,6 @@ impl OpenFile {
 
     pub fn acquire_reserved_lock(&mut self) -> VfsResult<()> {
         self.check_earlier_commit()?;
-        if let Some(reason) = self.unreported_rollback.take() {
-            return Err(VfsError::UnreportedRollback(reason));
-        }
         let connection = self.get_connection();
         let must_commit_first = !self.session.options.allows_autocommit_returning;
         if must_commit_first {
@@ -552,8 +455,6 @@ impl OpenFile {
     #[inline]
     pub fn release_lock(&mut self, keeps_snapshot: bool) {
         self.returns_rows_early = false;
-        self.is_rollback_pending = false;
-        self.has_listed_tables = self.has_listed_tables && !self.get_connection().is_autocommit();
         self.has_failed_write = false;
         self.has_failed_commit &= keeps_snapshot;
         self.has_inherited_lock &= keeps_snapshot;
@@ -644,9 +545,13 @@ impl OpenFile {
         if self.is_commit_allowed == Some(false) {
             return Err(VfsError::Refused("the transaction was refused earlier".into()));
         }
-        // An untraced `COMMIT` can precede a deferred rollback. The transaction is complete.
-        self.unreported_rollback = None;
         self.record_early_results();
-        self.session.commit_changes()
+        self.session.commit_changes()?;
+        if self.session.pipeline.is_none()
+            && let Some(tracer) = self.get_tracer()
+        {
+            tracer.record_file_commit(self.session.get_view_lsn());
+        }
+        Ok(())
     }
 }

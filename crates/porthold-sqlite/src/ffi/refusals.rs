@@ -168,29 +168,6 @@ impl RawConnection {
         self.list_running_writes().next().is_some()
     }
 
-    /// Returns whether a query is running whose error the compiler may ignore. It reports that of the
-    /// schema table's, which has no text.
-    pub fn has_unchecked_query(self) -> bool {
-        self.list_running_statements().next().is_some() && !self.has_schema_query(b"type")
-    }
-
-    /// Returns whether a schema load is reading `sqlite_stat1` or `sqlite_stat4`. It ignores an error.
-    pub fn is_loading_statistics(self) -> bool {
-        self.has_schema_query(b"tbl") || self.has_schema_query(b"idx")
-    }
-
-    /// Returns whether a schema load, whose queries have no text, is running one with `first_column`.
-    fn has_schema_query(self, first_column: &[u8]) -> bool {
-        let api = get_api();
-        // SAFETY: see `RawConnection::new`. Statements are only inspected.
-        self.list_running_statements().any(|statement| unsafe {
-            // `PRAGMA full_column_names` adds a prefix.
-            (api.sql)(statement).is_null()
-                && borrow_text((api.column_name)(statement, 0))
-                    .is_some_and(|name| name.to_bytes().ends_with(first_column))
-        })
-    }
-
     /// Returns whether a `sqlite3_serialize` is running.
     pub fn is_serializing(self) -> bool {
         // SAFETY: see `RawConnection::new`. Statements are only inspected, and none is finalized meanwhile.
@@ -277,15 +254,6 @@ const JOURNAL_OFF_REASON: &str = "journal_mode=OFF would commit statements that 
 pub(super) fn is_serialize_statement(sql: &CStr) -> bool {
     let sql = sql.to_bytes();
     sql.starts_with(b"PRAGMA \"") && sql.ends_with(b"\".page_count")
-}
-
-/// # Safety
-///
-/// `statement` is prepared, and this thread has its connection.
-pub(super) unsafe fn is_release_statement(statement: *mut sqlite3_stmt) -> bool {
-    // SAFETY: guaranteed by the caller.
-    let sql = unsafe { borrow_text((get_api().sql)(statement)) };
-    sql.is_some_and(|sql| split_keyword(sql.to_bytes()).0 == "RELEASE")
 }
 
 /// Returns whether every connection starts with `locking_mode=EXCLUSIVE`.

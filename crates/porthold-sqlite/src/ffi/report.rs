@@ -71,10 +71,10 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
         VfsError::TooLarge(_) => SQLITE_FULL,
         VfsError::ReadOnlyToken(_) => SQLITE_READONLY,
         VfsError::EarlierCommit { code, .. } => *code,
-        VfsError::IncompleteImage(_) | VfsError::UncommittedPages => SQLITE_IOERR_READ,
-        VfsError::PendingRollback | VfsError::UnreportedRollback(_) | VfsError::LostBase(_) => {
-            SQLITE_IOERR_WRITE
-        }
+        VfsError::IncompleteImage(_)
+        | VfsError::IncompleteSchema(_)
+        | VfsError::UncommittedPages => SQLITE_IOERR_READ,
+        VfsError::FailedTransaction(_) | VfsError::LostBase(_) => SQLITE_IOERR_WRITE,
         VfsError::Refused(_) | VfsError::RefusedSync(_) | VfsError::Cluster(_) => code,
     };
     let reason = match error {
@@ -89,10 +89,15 @@ pub(super) fn report_error(error: &VfsError, code: c_int) -> c_int {
     if PRINTS_REFUSALS.load(Ordering::Relaxed) && !matches!(error, VfsError::Cluster(_)) {
         print_line(&message.to_string_lossy());
     }
+    set_last_error(reason, code);
+    code
+}
+
+/// Sets the results of [`get_last_error`] and `porthold_sqlite_take_error_code`.
+pub(super) fn set_last_error(reason: String, code: c_int) {
     // A connection may be closed while the thread's locals are destroyed.
     let _ = LAST_ERROR.try_with(|last_error| last_error.replace(Some(reason)));
     LAST_ERROR_CODE.set(code);
-    code
 }
 
 /// Returns the result code of this thread's last error from the VFS, and then 0 until the next one.

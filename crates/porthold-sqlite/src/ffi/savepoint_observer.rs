@@ -3,6 +3,7 @@
 //! The late reset of a busy write rolls back to that savepoint. In a write transaction, SQLite can run
 //! such a write with no call to the VFS, but it reports each savepoint to the transaction's virtual
 //! tables. So the library adds one, which has no schema and lasts until the transaction ends.
+//! It also fails the commit of a statement or a transaction that has failed.
 //! See journal/bugs/sqlite/busy-attached-file-defers-commit.md.
 
 use std::ffi::{c_char, c_int};
@@ -10,11 +11,12 @@ use std::mem::offset_of;
 use std::ptr::null;
 use std::rc::{Rc, Weak};
 
-use rusqlite::ffi::{SQLITE_OK, sqlite3, sqlite3_module, sqlite3_vtab};
+use rusqlite::ffi::{SQLITE_IOERR_WRITE, SQLITE_OK, sqlite3, sqlite3_module, sqlite3_vtab};
 
 use super::api::get_api;
 use super::connection::RawConnection;
 use super::private_state::TraceLayout;
+use super::report::report_error;
 use super::trace::{Tracer, WriteCoverage};
 use crate::error::{VfsError, VfsResult};
 
@@ -75,6 +77,8 @@ struct SavepointObserver {
 static METHODS: sqlite3_module = sqlite3_module {
     iVersion: 2,
     xSavepoint: Some(observe_savepoint),
+    xSync: Some(check_commit),
+    xRollback: Some(observe_rollback),
     xDisconnect: Some(disconnect_observer),
     // SAFETY: each other method of a transaction may be null.
     ..unsafe { std::mem::zeroed() }
@@ -167,6 +171,28 @@ unsafe extern "C" fn observe_savepoint(table: *mut sqlite3_vtab, _: c_int) -> c_
             tracer.request_end_events();
         }
     }
+    SQLITE_OK
+}
+
+unsafe extern "C" fn check_commit(table: *mut sqlite3_vtab) -> c_int {
+    // SAFETY: SQLite passes an observer's table.
+    let Some(tracer) = (unsafe { (*get_observer(table)).tracer.upgrade() }) else {
+        return SQLITE_OK;
+    };
+    tracer.repeat_failure().unwrap_or_else(|| match tracer.check_transaction_usable() {
+        Ok(()) => SQLITE_OK,
+        Err(error) => report_error(&error, SQLITE_IOERR_WRITE),
+    })
+}
+
+/// Only the end event tells the application's own end of a failed transaction from another error.
+unsafe extern "C" fn observe_rollback(table: *mut sqlite3_vtab) -> c_int {
+    // SAFETY: SQLite passes an observer's table.
+    let tracer = unsafe { (*get_observer(table)).tracer.upgrade() };
+    tracer
+        .iter()
+        .filter(|tracer| tracer.transaction.has_failed())
+        .for_each(Tracer::request_end_events);
     SQLITE_OK
 }
 

@@ -50,18 +50,6 @@ impl StatementStart {
         let get_sql =
             || unsafe { borrow_text((get_api().sql)(self.statement)) }.unwrap_or_default();
         let Some(state) = get_state() else { return Ok(()) };
-        if let Some(error) = state.find_unreported_rollback()
-            && (self.may_use_database || split_keyword(get_sql().to_bytes()).0 == "PRAGMA")
-        {
-            // The application's own rollback replaces a deferred one.
-            if !state.get_connection().is_autocommit()
-                && split_keyword(get_sql().to_bytes()).0 == "ROLLBACK"
-            {
-                let _ = state.check_unreported_rollback();
-                return Ok(());
-            }
-            return Err(error);
-        }
         if !self.may_use_database {
             return Ok(());
         }
@@ -77,6 +65,7 @@ impl StatementStart {
             && !self.is_part_of_commit;
         if is_locked
             && (must_report_failure
+                || state.get_tracer().is_some_and(|tracer| tracer.transaction.has_failed())
                 || state.has_inherited_lock
                 || state.has_uncommitted_pages()
                 || state.session.store.is_stopped())
@@ -84,6 +73,7 @@ impl StatementStart {
             && let Some(state) = get_state()
         {
             state.session.store.check_running()?;
+            state.check_transaction_usable()?;
             if must_report_failure {
                 state.check_earlier_commit()?;
             }
@@ -100,28 +90,12 @@ impl StatementStart {
     }
 }
 
-/// Records that a statement has failed with the error of [`StatementStart::check_file`], and
-/// performs a deferred rollback.
-///
-/// # Safety
-///
-/// `file` is an open Porthold file whose state is not borrowed.
-pub(super) unsafe fn record_reported_error(file: *mut sqlite3_file) {
-    // SAFETY: guaranteed by the caller.
-    if let Some(state) = unsafe { get_checked_state(file) }
-        && state.check_unreported_rollback().is_err()
-    {
-        let connection = state.get_connection();
-        // After a failure the transaction is open and complete, as SQLite allows after an I/O error.
-        let _ = connection.force_rollback();
-    }
-}
-
 /// Makes SQLite release a lock that it has kept past the end of its transaction.
 ///
 /// # Safety
 ///
-/// As for [`record_reported_error`]. The connection has no explicit transaction and no running reader.
+/// `file` is an open Porthold file whose state is not borrowed. The connection has no explicit
+/// transaction and no running reader.
 #[inline]
 pub(super) unsafe fn release_unused_lock(file: *mut sqlite3_file) {
     // SAFETY: guaranteed by the caller. The state is not used after a call of the connection.

@@ -3,15 +3,12 @@
 //! By default, no call returns to the application with an autocommit write uncommitted, so no later
 //! write can join one. See journal/design/sqlite-commit-timing.md.
 
-use rusqlite::ffi::{
-    SQLITE_BUSY, SQLITE_FULL, SQLITE_IOERR, SQLITE_NOMEM, SQLITE_OK, SQLITE_PERM, sqlite3_file,
-    sqlite3_stmt,
-};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_NOMEM, SQLITE_OK, sqlite3_file, sqlite3_stmt};
 
 use super::api::get_api;
 use super::connection::RawConnection;
 use super::private_state::TraceLayout;
-use super::refusals::{OPEN_CURSOR_REASON, is_release_statement};
+use super::refusals::OPEN_CURSOR_REASON;
 use super::report::report_error;
 use super::statement_checks::get_checked_state;
 use crate::error::VfsError;
@@ -84,37 +81,17 @@ impl StatementEnd {
     /// As for [`Self::end_uncommitted_write`].
     #[cold]
     unsafe fn roll_back_write(&self, file: *mut sqlite3_file) {
-        for sql in [c"BEGIN", c"ROLLBACK", c"BEGIN"] {
+        for sql in [c"BEGIN", c"ROLLBACK"] {
             // If only the first succeeds, the next statement rolls back.
             let _ = self.connection.query_rows(sql, |_| {});
         }
         // SAFETY: guaranteed by the caller.
         unsafe {
             self.layout.replace_result_code(self.statement, SQLITE_OK, SQLITE_NOMEM);
-            if let Some(state) = get_checked_state(file) {
-                state.defer_rollback(OPEN_CURSOR_REASON);
+            if let Some(tracer) = get_checked_state(file).and_then(|state| state.get_tracer()) {
+                tracer.force_failed_transaction(OPEN_CURSOR_REASON);
             }
         }
         report_error(&VfsError::Refused(OPEN_CURSOR_REASON.into()), SQLITE_NOMEM);
-    }
-
-    /// Ends the empty transaction that SQLite leaves open after it has rolled back a `RELEASE` whose
-    /// commit failed. A retry would succeed with nothing to commit.
-    ///
-    /// # Safety
-    ///
-    /// The statement is that of an end event.
-    #[inline]
-    pub unsafe fn end_failed_release(&self) {
-        // SAFETY: guaranteed by the caller.
-        let has_failed = unsafe {
-            let code = self.layout.get_result_code(self.statement) & 0xff;
-            [SQLITE_PERM, SQLITE_IOERR, SQLITE_FULL].contains(&code)
-                && is_release_statement(self.statement)
-        };
-        if has_failed && self.connection.query_rows(c"ROLLBACK", |_| {}).is_err() {
-            // After a failure the transaction is as SQLite leaves it on a local file.
-            let _ = self.connection.force_rollback();
-        }
     }
 }

@@ -11,19 +11,21 @@ use std::rc::Rc;
 
 use porthold_core::Lsn;
 use rusqlite::ffi::{
-    SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_PERM, SQLITE_SCHEMA,
-    SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW, SQLITE_TRACE_STMT, sqlite3_file,
-    sqlite3_stmt,
+    SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_NOMEM,
+    SQLITE_PERM, SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW,
+    SQLITE_TRACE_STMT, sqlite3_file, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
+use super::failed_call::CallFailures;
+use super::failed_transaction::Transaction;
 use super::file::find_file;
 use super::fork::is_forked;
 use super::lock_wait::cancel_lock_wait;
 use super::private_state::{Flag, Trace, TraceLayout};
 use super::report::report_error;
-use super::statement_checks::{StatementStart, record_reported_error, release_unused_lock};
+use super::statement_checks::{StatementStart, release_unused_lock};
 use super::statement_end::StatementEnd;
 use crate::error::VfsError;
 
@@ -41,8 +43,10 @@ static CALLBACK: TraceCallback = receive_event;
 
 /// Shared by the Porthold files of one connection.
 pub(super) struct Tracer {
-    connection: RawConnection,
-    layout: &'static TraceLayout,
+    pub connection: RawConnection,
+    pub layout: &'static TraceLayout,
+    pub transaction: Transaction,
+    pub call_failures: CallFailures,
     files: RefCell<Vec<*mut sqlite3_file>>,
     application_trace: Cell<Trace>,
     /// Whether the running statements are the library's own.
@@ -50,6 +54,8 @@ pub(super) struct Tracer {
     refusal: Cell<Option<Refusal>>,
     /// The running statements that have committed through an SQL function, with the last token.
     committed_statements: RefCell<Vec<(*mut sqlite3_stmt, Lsn)>>,
+    /// The token of a commit whose statement has yet to end, and how many statements were executing.
+    file_commit: Cell<Option<(Lsn, usize)>>,
     write_coverage: Cell<WriteCoverage>,
 }
 
@@ -100,6 +106,9 @@ impl TraceRegistration {
             Rc::new(Tracer {
                 connection,
                 layout,
+                transaction: Transaction::default(),
+                call_failures: CallFailures::default(),
+                file_commit: Cell::new(None),
                 files: RefCell::default(),
                 application_trace: Cell::new(layout.get_trace(connection)),
                 is_suspended: Cell::new(false),
@@ -166,8 +175,23 @@ impl Tracer {
         // A connection that is closing has no such statement, and accepts no callback.
         for statement in self.connection.list_executing_statements(self.layout) {
             self.install_callback();
-            // SAFETY: the statement is running, and has text.
+            // SAFETY: the statement is running.
             unsafe { self.layout.start_profile_timer(statement) };
+        }
+    }
+
+    /// Includes the statements of blobs and of schema loads, and those that may be between two rows.
+    pub fn request_all_end_events(self: &Rc<Self>) {
+        // The callback of `sqlite3_profile` expects a text.
+        let needs_text = self.layout.get_trace(self.connection).mask & LEGACY_PROFILE != 0;
+        for statement in self.connection.list_running_statements() {
+            self.install_callback();
+            // SAFETY: the statement is running.
+            unsafe {
+                if !needs_text || !(get_api().sql)(statement).is_null() {
+                    self.layout.start_profile_timer(statement);
+                }
+            }
         }
     }
 
@@ -179,6 +203,10 @@ impl Tracer {
             self.application_trace.set(current);
             // These may have ended unobserved.
             self.committed_statements.borrow_mut().clear();
+            self.file_commit.set(None);
+            // `VACUUM` has a transaction of its own.
+            let is_open = !self.connection.is_autocommit() && !self.connection.is_vacuum_running();
+            self.transaction.resume_tracking(is_open);
             if self.write_coverage.get() == WriteCoverage::Callback {
                 self.write_coverage.set(WriteCoverage::Incomplete);
             }
@@ -241,6 +269,24 @@ impl Tracer {
         }
     }
 
+    /// Records that a file has committed. Only a statement that is executing has an end event left.
+    pub fn record_file_commit(&self, token: Lsn) {
+        let count = self.layout.count_executing_statements(self.connection);
+        self.file_commit.set((count > 0).then_some((token, count)));
+    }
+
+    /// Returns the token of a commit of `statement`, which is at its end event.
+    fn take_commit(&self, statement: *mut sqlite3_stmt) -> Option<Lsn> {
+        let count = self.layout.count_executing_statements(self.connection);
+        let file_commit = self.file_commit.get().filter(|&(_, commit_count)| count < commit_count);
+        if let Some((token, _)) = file_commit {
+            self.file_commit.set(None);
+            return Some(token);
+        }
+        let mut statements = self.committed_statements.borrow_mut();
+        statements.extract_if(.., |(handle, _)| *handle == statement).next().map(|(_, token)| token)
+    }
+
     /// The list is not borrowed between two items.
     fn list_files(&self) -> impl Iterator<Item = *mut sqlite3_file> {
         (0..).map_while(|index| self.files.borrow().get(index).copied())
@@ -249,8 +295,8 @@ impl Tracer {
     /// # Safety
     ///
     /// The arguments are those of a `SQLITE_TRACE_STMT` event.
-    unsafe fn handle_start(&self, statement: *mut sqlite3_stmt, text: *const c_char) {
-        let Self { connection, layout, .. } = *self;
+    unsafe fn handle_start(self: &Rc<Self>, statement: *mut sqlite3_stmt, text: *const c_char) {
+        let Self { connection, layout, .. } = **self;
         // SAFETY: guaranteed by the caller.
         let sql = unsafe { (get_api().sql)(statement) };
         // A run that began before the callback was installed has had no event at its end.
@@ -261,11 +307,22 @@ impl Tracer {
         });
         // The events of a trigger and of a nested statement have another text.
         let is_outermost = text == sql;
+        let is_only_statement = layout.count_running_statements(connection) == 1;
+        if is_outermost && is_only_statement {
+            self.forget_failure();
+        }
+        if self.get_depth() == 1 {
+            self.discard_schema();
+            // SAFETY: guaranteed by the caller.
+            if let Err(error) = unsafe { self.prepare_transaction(statement) } {
+                return self.refuse_statement(statement, &error, is_outermost);
+            }
+        }
         let start = StatementStart {
             statement,
             may_use_database: layout.has_running_reader(connection),
             is_outermost_autocommit: is_outermost && connection.is_autocommit(),
-            is_only_statement: layout.count_running_statements(connection) == 1,
+            is_only_statement,
             is_part_of_commit: layout.is_ending_transaction(connection),
         };
         // SAFETY: the files are open, and a method that runs a statement under a borrow suspends the tracer.
@@ -298,25 +355,21 @@ impl Tracer {
     #[cold]
     unsafe fn complete_refusal(&self, Refusal { statement, code, flag }: Refusal) {
         let Self { connection, layout, .. } = *self;
-        // SAFETY: as in `handle_start`.
-        let has_failed = unsafe {
-            // After `SQLITE_SCHEMA`, the statement would run again with no flag and no event.
-            [SQLITE_INTERRUPT, SQLITE_SCHEMA]
-                .into_iter()
-                .any(|old_code| layout.replace_result_code(statement, old_code, code))
-        };
-        if has_failed {
-            // SAFETY: as in `handle_start`.
-            self.list_files().for_each(|file| unsafe { record_reported_error(file) });
+        // SAFETY: guaranteed by the caller.
+        let old_code = unsafe { layout.get_result_code(statement) };
+        // After `SQLITE_SCHEMA`, the statement would run again with no flag and no event.
+        if [SQLITE_INTERRUPT, SQLITE_SCHEMA].contains(&old_code) {
+            // SAFETY: guaranteed by the caller.
+            unsafe { self.set_result(statement, code) };
         }
         // A write must not continue in a transaction that the interrupt may have rolled back.
         if let Some(flag) = flag
-            && !connection.has_running_write()
+            && (self.transaction.has_failed() || !connection.has_running_write())
         {
             flag.clear_bit(connection);
         }
         // Another database may have been busy, and a retry has no event.
-        if !has_failed {
+        if old_code & 0xff == SQLITE_BUSY {
             connection.interrupt_statements();
         }
     }
@@ -324,11 +377,9 @@ impl Tracer {
     /// # Safety
     ///
     /// `statement` is that of a `SQLITE_TRACE_PROFILE` event. It has halted, or is about to be reset.
-    unsafe fn handle_end(&self, statement: *mut sqlite3_stmt) {
-        let Self { connection, layout, .. } = *self;
-        let commit = (self.committed_statements.borrow_mut())
-            .extract_if(.., |(handle, _)| *handle == statement)
-            .next();
+    unsafe fn handle_end(self: &Rc<Self>, statement: *mut sqlite3_stmt) {
+        let Self { connection, layout, .. } = **self;
+        let token = self.take_commit(statement);
         // SAFETY: as in `handle_start`.
         unsafe {
             if let Some(refusal) = self.refusal.get()
@@ -337,18 +388,35 @@ impl Tracer {
                 self.refusal.set(None);
                 self.complete_refusal(refusal);
             }
-            let end = StatementEnd { connection, layout, statement };
-            self.list_files().for_each(|file| cancel_lock_wait(file));
-            self.list_files().for_each(|file| end.reset_busy_write(file));
-            self.list_files().for_each(|file| end.end_uncommitted_write(file));
-            end.end_failed_release();
-            if let Some((_, token)) = commit
-                && layout.replace_result_code(statement, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC)
+            self.apply_failure(statement);
+            if !(get_api().sql)(statement).is_null() {
+                let end = StatementEnd { connection, layout, statement };
+                self.list_files().for_each(|file| cancel_lock_wait(file));
+                self.list_files().for_each(|file| end.reset_busy_write(file));
+                self.list_files().for_each(|file| end.end_uncommitted_write(file));
+            }
+            let is_outermost = self.get_depth() == 0;
+            if is_outermost {
+                self.update_transaction(statement);
+                self.discard_schema();
+            }
+            // A progress handler, an interrupt or a failed allocation can follow the commit.
+            if let Some(token) = token
+                && [SQLITE_INTERRUPT, SQLITE_NOMEM].contains(&layout.get_result_code(statement))
             {
+                self.set_result(statement, SQLITE_IOERR_FSYNC);
+                // The same cause can replace the code of a statement that encloses this one.
+                if layout.count_executing_statements(connection) > 0 {
+                    self.record_commit(token);
+                }
                 report_error(&create_late_interrupt_error(token).into(), SQLITE_IOERR_FSYNC);
             }
             if !layout.has_running_reader(connection) && connection.is_autocommit() {
                 self.list_files().for_each(|file| release_unused_lock(file));
+            }
+            // The statements above have no events.
+            if is_outermost {
+                self.forget_failure();
             }
         }
     }
@@ -402,7 +470,10 @@ unsafe extern "C" fn receive_event(
         if tracer.is_suspended.get() {
             return 0;
         }
-        tracer.forward_event(event, subject, detail);
+        // Only this library asks for the end event of a statement with no text.
+        if event != SQLITE_TRACE_PROFILE || !(get_api().sql)(subject.cast()).is_null() {
+            tracer.forward_event(event, subject, detail);
+        }
         tracer.run_untraced(|| match event {
             // A connection that is closing its files accepts no call.
             SQLITE_TRACE_CLOSE => tracer.remove_callback(),

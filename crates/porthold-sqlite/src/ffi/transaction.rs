@@ -15,7 +15,7 @@ use crate::Result;
 
 /// A write statement that does nothing in a transaction and asks no authorizer. It has no white
 /// space, at which the parser would check for an interrupt.
-const ABORT_SQL: &CStr = c"VACUUM;";
+pub(super) const ABORT_SQL: &CStr = c"VACUUM;";
 
 /// Returns whether `error` can end any statement at any point, even after it has taken effect.
 pub(super) fn is_interruption(error: &rusqlite::Error) -> bool {

@@ -272,7 +272,11 @@ fn open_cursor_exposes_no_header_of_a_transaction_that_did_not_fit() {
         rows.next().unwrap().unwrap();
         let sql = format!("BEGIN; PRAGMA user_version=1; {LARGE_INSERT}; COMMIT");
         assert_fails(&connection, &sql, SQLITE_FULL);
-        assert!(connection.is_autocommit());
+        // Only a failed `COMMIT` ends the transaction.
+        assert_eq!(connection.is_autocommit(), expected.is_some());
+        if expected.is_none() {
+            connection.execute_batch("ROLLBACK").unwrap();
+        }
         let version = connection.query_row("PRAGMA user_version", [], |row| row.get::<_, i64>(0));
         assert_eq!(version.ok(), expected);
         drop(rows);

@@ -174,7 +174,11 @@ pub fn check_integrity(connection: &Connection) {
 #[track_caller]
 pub fn assert_fails(connection: &Connection, sql: &str, code: i32) {
     let error = connection.execute_batch(sql).unwrap_err();
-    assert_eq!(error.sqlite_error().map(|error| error.extended_code.get()), Some(code), "{error}");
+    assert_eq!(
+        error.sqlite_error().map(|error| error.extended_code.get()),
+        Some(code),
+        "{sql}: {error}"
+    );
 }
 
 #[track_caller]

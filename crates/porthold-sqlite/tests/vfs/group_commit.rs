@@ -298,6 +298,7 @@ fn query_waits_only_for_a_page_that_is_not_durable() {
     let _successor = scenario.lose_commit();
     assert_io_error(&scenario.connection.execute_batch(SELECT_BALANCE).unwrap_err(), "");
     assert_last_error("did not become durable");
+    assert_fails(&scenario.connection, "COMMIT", SQLITE_IOERR_WRITE);
     assert!(scenario.connection.is_autocommit());
 }
 

@@ -3,6 +3,8 @@
 mod commit_timing;
 mod concurrent_differential;
 mod differential;
+mod failed_read_sweep;
+mod failed_transactions;
 mod files;
 mod fixture;
 mod group_commit;

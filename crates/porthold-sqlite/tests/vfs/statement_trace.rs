@@ -224,8 +224,12 @@ fn rollback_that_the_compiler_ignores_fails_the_statement() {
         connection.rollback_hook(Some(move || pages.gates().requests.open())).unwrap();
         connection.execute_batch("BEGIN; PRAGMA user_version=1").unwrap();
         primary.pages.gates().requests.fail_all(Error::Invalid("the fetch failed".into()));
-        assert_fails(&connection, sql, SQLITE_IOERR_WRITE);
-        assert_last_error("rolled back the transaction");
+        // Only this one is executing as the read fails.
+        let code = if sql.contains("pragma_") { SQLITE_IOERR_READ } else { SQLITE_IOERR_WRITE };
+        assert_fails(&connection, sql, code);
+        assert_last_error("the fetch failed");
+        assert_fails(&connection, DEPOSIT, SQLITE_IOERR_WRITE);
+        connection.execute_batch("ROLLBACK").unwrap();
         assert_eq!(get_total(&connection), 100, "{sql}");
         connection.execute_batch(DEPOSIT).unwrap();
     }

@@ -206,7 +206,7 @@ fn read_fails_while_the_page_service_is_down() {
     let replica = cluster.start_replica();
     let reader = replica.try_connect("&timeout_ms=2000").unwrap();
     // The first read to fail is of a table's block in a transaction, and else of the file's header.
-    for prefix in ["BEGIN", ""] {
+    for (prefix, suffix) in [("BEGIN", "ROLLBACK"), ("", "")] {
         reader.execute_batch(prefix).unwrap();
         assert_eq!(query_value::<i64>(&reader, "SELECT balance FROM accounts WHERE id = 0"), 100);
         replica.pages.gates().requests.fail_all(Error::Unavailable("page-0 is down".into()));
@@ -214,6 +214,7 @@ fn read_fails_while_the_page_service_is_down() {
         replica.database.compute().cache().clear();
         assert_fails(&reader, "SELECT sum(balance) FROM accounts", SQLITE_IOERR_READ);
         replica.pages.gates().requests.open();
+        reader.execute_batch(suffix).unwrap();
         assert_eq!(get_total(&reader), 10_000);
         reader.execute_batch("PRAGMA shrink_memory").unwrap();
     }
@@ -330,6 +331,7 @@ fn read_error_that_an_r_tree_retries_fails_the_statement() {
         primary.pages.gates().requests.fail_all(Error::Unavailable("page-0 is down".into()));
         assert_fails(&connection, &insert(9_000), SQLITE_IOERR_READ);
         assert_last_error("page");
+        connection.execute_batch("ROLLBACK").unwrap();
         connection.execute_batch(&insert(9_000)).unwrap();
         primary.connect().execute_batch(DEPOSIT).unwrap();
         assert_eq!(get_total(&connection), 1_000 + index);

@@ -2,8 +2,9 @@
 //!
 //! Every connection of one library has the same layout. Each field is located by setting it on a
 //! scratch connection and finding the change, whatever SQLite's version is. Only a statement's result
-//! code and start time, the interrupt [`Flag`], the busy handler, the methods of some virtual table
-//! modules and the list of a transaction's virtual tables are ever written.
+//! code and start time, three [`Flag`]s, the busy handler, the authorizer, the
+//! error of a compilation, the methods of some virtual table modules and the list of a transaction's
+//! virtual tables are ever written.
 //! See journal/design/sqlite-statement-trace.md.
 
 mod probes;
@@ -13,9 +14,9 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
-use rusqlite::ffi::{sqlite3_module, sqlite3_stmt};
+use rusqlite::ffi::{SQLITE_ERROR, sqlite3, sqlite3_module, sqlite3_stmt};
 
-use super::api::TraceSetter;
+use super::api::{TraceSetter, get_api};
 use super::connection::{OwnedConnection, RawConnection};
 use super::hash_table::{HashTable, NamedValue};
 use super::savepoint_observer::TransactionEntry;
@@ -75,6 +76,15 @@ impl VirtualTableState {
     }
 }
 
+/// The start of SQLite's `Parse`.
+#[repr(C)]
+struct Parser {
+    connection: *mut sqlite3,
+    message: *mut c_char,
+    statement: *mut sqlite3_stmt,
+    code: c_int,
+}
+
 /// SQLite's `BusyHandler`.
 #[derive(Clone, Copy)]
 #[repr(C)]
@@ -102,6 +112,10 @@ pub(super) struct TraceLayout {
     running_count: usize,
     /// The number of running statements, and of blobs, that use a database or end a transaction.
     reader_count: usize,
+    /// The number of statements that are inside `sqlite3_step`.
+    executing_count: usize,
+    /// The authorizer's callback, unless SQLite has none.
+    authorizer: Option<usize>,
     /// A pointer that is null unless a statement is being compiled.
     pub parser: usize,
     /// In a prepared statement.
@@ -116,6 +130,10 @@ pub(super) struct TraceLayout {
     busy_timeout: usize,
     /// Set by `sqlite3_interrupt`. SQLite clears it only when no statement is running.
     pub interrupt: Option<Flag>,
+    /// The result of `sqlite3_get_autocommit`.
+    pub autocommit: Flag,
+    /// Set by `PRAGMA writable_schema`, beside the flag that allows writes.
+    pub ignores_schema_errors: Flag,
 }
 
 /// One bit of a word in `struct sqlite3`.
@@ -134,6 +152,10 @@ impl Flag {
 
     pub fn is_set(self, connection: RawConnection) -> bool {
         self.get_word(&connection).load(Ordering::Relaxed) & self.mask != 0
+    }
+
+    pub fn set_bit(self, connection: RawConnection) {
+        self.get_word(&connection).fetch_or(self.mask, Ordering::Relaxed);
     }
 
     pub fn clear_bit(self, connection: RawConnection) {
@@ -221,6 +243,52 @@ impl TraceLayout {
         unsafe { connection.read_field::<usize>(self.parser) != 0 }
     }
 
+    /// Replaces the error of a compilation that has already failed, such as `no such table`. SQLite then
+    /// locks the file to check that its schema is current, and ignores a failure.
+    pub fn replace_parser_error(&self, connection: RawConnection, code: c_int) {
+        // SAFETY: the offset is that of a pointer to a larger structure, which is written only if its
+        // fields have the expected values. SQLite returns a static C string for every code.
+        unsafe {
+            let parser = connection.read_field::<*mut Parser>(self.parser);
+            if parser.is_null()
+                || (*parser).connection != connection.as_ptr()
+                || (*parser).code != SQLITE_ERROR
+                || (*parser).message.is_null()
+            {
+                return;
+            }
+            // No public function frees the message, so it is overwritten.
+            let (message, text) = ((*parser).message, CStr::from_ptr((get_api().errstr)(code)));
+            let length = CStr::from_ptr(message).count_bytes().min(text.count_bytes());
+            message.copy_from_nonoverlapping(text.as_ptr(), length);
+            message.add(length).write(0);
+            (*parser).code = code;
+        }
+    }
+
+    /// `run` must not set an authorizer.
+    pub fn run_without_authorizer<T>(
+        &self,
+        connection: RawConnection,
+        run: impl FnOnce() -> T,
+    ) -> T {
+        let Some(offset) = self.authorizer else { return run() };
+        // SAFETY: the offset is that of a nullable pointer, and this thread has the connection.
+        unsafe {
+            let field = connection.as_ptr().byte_add(offset).cast::<*const c_void>();
+            let callback = field.replace(std::ptr::null());
+            let result = run();
+            field.write(callback);
+            result
+        }
+    }
+
+    #[inline]
+    pub fn count_executing_statements(&self, connection: RawConnection) -> usize {
+        // SAFETY: the offset is that of an integer.
+        unsafe { connection.read_field::<c_int>(self.executing_count) as usize }
+    }
+
     #[inline]
     pub fn get_trace(&self, connection: RawConnection) -> Trace {
         // SAFETY: each offset is that of a field of this type.
@@ -268,7 +336,7 @@ impl TraceLayout {
     ///
     /// # Safety
     ///
-    /// `statement` is running and has text, and this thread has its connection.
+    /// `statement` is running, and this thread has its connection.
     pub unsafe fn start_profile_timer(&self, statement: *mut sqlite3_stmt) {
         // SAFETY: the offset is that of a 64-bit integer.
         let start_time_ms = unsafe { &mut *statement.byte_add(self.start_time).cast::<i64>() };

@@ -5,14 +5,16 @@ use std::ptr::{null, null_mut};
 
 use rusqlite::ffi::{
     SQLITE_CONSTRAINT, SQLITE_CONSTRAINT_COMMITHOOK, SQLITE_DONE, SQLITE_OK, SQLITE_ROW,
-    SQLITE_TRACE_PROFILE, SQLITE_UTF8, sqlite3, sqlite3_module, sqlite3_value, sqlite3_vtab,
+    SQLITE_TRACE_PROFILE, SQLITE_TRACE_STMT, SQLITE_UTF8, sqlite3, sqlite3_module, sqlite3_value,
+    sqlite3_vtab,
 };
 
 use super::{
     BusyHandler, Flag, Module, TraceLayout, UNIX_EPOCH_JULIAN_MS, VirtualTableState, mark_field,
 };
 use crate::ffi::api::{
-    TableDeclarer, TraceSetter, get_api, get_module_functions, get_trace_setter,
+    TableDeclarer, TraceSetter, get_api, get_authorizer_setter, get_module_functions,
+    get_trace_setter,
 };
 use crate::ffi::connection::{OwnedConnection, RawConnection};
 use crate::ffi::statement::Statement;
@@ -36,6 +38,15 @@ impl Flag {
     ) -> rusqlite::Result<Option<Self>> {
         // SAFETY: SQLite allocates a connection with its own allocator.
         let length = unsafe { (get_api().msize)(scratch.as_ptr().cast()) } as usize;
+        Ok(get_only_offset(&Self::list_bits(scratch, length, set_flag)?))
+    }
+
+    /// Returns the bits in the first `length` bytes that follow `set_flag`, in order.
+    fn list_bits(
+        scratch: RawConnection,
+        length: usize,
+        set_flag: impl Fn(bool) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<Vec<Self>> {
         let mut candidates: Vec<_> = (0..length - length % size_of::<u32>())
             .step_by(size_of::<u32>())
             .flat_map(|offset| (0..u32::BITS).map(move |bit| Self { offset, mask: 1 << bit }))
@@ -48,7 +59,7 @@ impl Flag {
                 candidates.retain(|flag| flag.is_set(scratch) == value);
             }
         }
-        Ok(get_only_offset(&candidates))
+        Ok(candidates)
     }
 }
 
@@ -104,6 +115,21 @@ impl TraceLayout {
             }
             Ok(())
         })?;
+        // The counters of the lookaside, which follow the hooks, change with each of these statements.
+        let autocommit =
+            Flag::list_bits(scratch, length, |is_set| match (is_set, scratch.is_autocommit()) {
+                (true, false) => scratch.query_rows(c"ROLLBACK", |_| {}),
+                (false, true) => scratch.query_rows(c"BEGIN", |_| {}),
+                _ => Ok(()),
+            })?;
+        scratch.query_rows(c"ROLLBACK", |_| {})?;
+        // The lower of these two bits allows writes.
+        let schema_flags = Flag::list_bits(scratch, length, |is_set| {
+            scratch.configure_writable_schema(Some(is_set));
+            Ok(())
+        })?;
+        let executing_count = Self::locate_executing_count(scratch, setter, length)?;
+        let authorizer = Self::locate_authorizer(scratch);
         let start_time = Self::locate_start_time(scratch, setter)?;
         let virtual_tables = Self::locate_virtual_tables(scratch)?;
         let busy_fields = Self::locate_busy_fields(scratch);
@@ -116,6 +142,13 @@ impl TraceLayout {
                 argument: get_only_offset(&argument)?,
                 running_count: get_only_offset(&running_count)?,
                 reader_count: get_only_offset(&reader_count)?,
+                executing_count: executing_count?,
+                authorizer,
+                autocommit: get_only_offset(&autocommit)?,
+                ignores_schema_errors: <[_; 2]>::try_from(schema_flags)
+                    .ok()?
+                    .into_iter()
+                    .max_by_key(|flag| flag.mask)?,
                 parser: parser?,
                 result_code: result_code?,
                 virtual_tables: get_only_offset(&virtual_tables)?,
@@ -126,6 +159,56 @@ impl TraceLayout {
             })
         };
         Ok(create_layout())
+    }
+
+    /// Compares the first `length` bytes of the connection at a statement's start and at its first row.
+    fn locate_executing_count(
+        scratch: RawConnection,
+        setter: TraceSetter,
+        length: usize,
+    ) -> rusqlite::Result<Option<usize>> {
+        type Probe = (RawConnection, Vec<usize>);
+        /// # Safety
+        ///
+        /// `probe` is not borrowed, and each of its offsets is aligned and within the connection.
+        unsafe fn match_count(probe: *mut Probe, count: c_int) {
+            // SAFETY: guaranteed by the caller.
+            unsafe {
+                let (scratch, candidates) = &mut *probe;
+                candidates.retain(|&offset| scratch.read_field::<c_int>(offset) == count);
+            }
+        }
+        unsafe extern "C" fn handle_start(
+            _: c_uint,
+            probe: *mut Probe,
+            _: usize,
+            _: usize,
+        ) -> c_int {
+            // SAFETY: SQLite passes the callback's argument.
+            unsafe { match_count(probe, 1) };
+            0
+        }
+        let mut probe: Probe = (scratch, (0..length).step_by(size_of::<c_int>()).collect());
+        let (pointer, callback) = (&raw mut probe, handle_start as *const c_void);
+        // SAFETY: the callback is removed while its argument is alive.
+        unsafe {
+            setter(scratch.as_ptr(), SQLITE_TRACE_STMT, callback, pointer.cast());
+            let result = scratch.query_rows(c"SELECT 1", |_| match_count(pointer, 0));
+            setter(scratch.as_ptr(), 0, null(), null_mut());
+            result?;
+        }
+        Ok(get_only_offset(&probe.1))
+    }
+
+    fn locate_authorizer(scratch: RawConnection) -> Option<usize> {
+        let (set_authorizer, marker) = (get_authorizer_setter()?, mark_field as *const c_void);
+        // SAFETY: no statement is compiled while the marker is set, and the offset is that of a pointer.
+        unsafe {
+            set_authorizer(scratch.as_ptr(), marker, null_mut());
+            let offset = scratch.locate_value(marker.addr());
+            set_authorizer(scratch.as_ptr(), null(), null_mut());
+            offset.filter(|&offset| scratch.read_field::<usize>(offset) == 0)
+        }
     }
 
     /// Compares a statement whose commit a hook refuses with one that commits. SQLite writes most
@@ -410,7 +493,8 @@ impl RawConnection {
 #[test]
 fn locates_every_field_in_the_linked_sqlite() {
     crate::ffi::register_vfs().unwrap();
-    assert!(TraceLayout::get().unwrap().unwrap().interrupt.is_some());
+    let layout = TraceLayout::get().unwrap().unwrap();
+    assert!(layout.interrupt.is_some() && layout.authorizer.is_some());
 }
 
 #[test]

@@ -224,8 +224,7 @@ fn roll_back_transaction(call: &Call<'_>, abort_statement: Option<AbortStatement
         statement.abort_transaction();
     }
     if !connection.force_rollback() {
-        call.with_file(|file| file.is_rollback_pending = true);
-        connection.flush_page_cache();
+        call.tracer.abandon_transaction("a script has failed, and could not roll back");
     }
 }
 

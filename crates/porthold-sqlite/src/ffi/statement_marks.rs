@@ -1,53 +1,9 @@
-//! Makes a read error last as long as the statement that got it.
-//!
-//! SQLite rolls back at an I/O error, and expects a retry to fail too. An R-tree drops the error of
-//! a nested read and retries, so after a brief one its statement would go on outside the transaction.
+//! Tells the statements that ran under a lock which SQLite may leak from those that began later.
 
 use rusqlite::ffi::{SQLITE_STMTSTATUS_RUN, sqlite3_file, sqlite3_stmt};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
-
-/// The statements that were running at the last read error, except those of blobs.
-#[derive(Default)]
-pub(super) struct FailedStatements(Vec<FailedStatement>);
-
-struct FailedStatement {
-    handle: *mut sqlite3_stmt,
-    /// Whether it may be an unrelated cursor between two rows. Any other was executing.
-    has_row: bool,
-}
-
-impl FailedStatements {
-    pub fn record_error(&mut self, connection: RawConnection) {
-        let api = get_api();
-        connection.mark_running_statements();
-        // SAFETY: SQLite has just listed the statement.
-        let describe_statement = |handle| unsafe {
-            let has_row = (api.data_count)(handle) > 0;
-            (!(api.sql)(handle).is_null()).then_some(FailedStatement { handle, has_row })
-        };
-        self.0 = connection.list_running_statements().filter_map(describe_statement).collect();
-    }
-
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Returns whether a statement under which the last read error occurred may still be running.
-    #[cold]
-    pub fn is_error_pending(&mut self, connection: RawConnection) -> bool {
-        let marked: Vec<_> = connection.list_marked_statements().collect();
-        let old_count = self.0.len();
-        self.0.retain(|statement| marked.contains(&statement.handle));
-        if self.0.len() < old_count {
-            // The one that ended is taken to be the one that failed.
-            self.0.retain(|statement| !statement.has_row);
-        }
-        !self.0.is_empty()
-    }
-}
 
 impl RawConnection {
     /// Zeroes each one's count of runs, which tells this run from any later one at its address.
