@@ -10,11 +10,13 @@ use rustix::time::{
     timerfd_settime,
 };
 
+use crate::socket::Socket;
+
 const NO_DATA: EventData = EventData::new_u64(0);
 /// A timer of zero would be disarmed.
 const MIN_DELAY: Duration = Duration::from_nanos(1);
 
-/// A forked child shares the kernel's objects with its parent, so it may only drop this.
+/// A forked child shares the kernel's objects with its parent, so it may only [abandon](Self::abandon) this.
 pub(crate) struct Descriptor {
     epoll: OwnedFd,
     timer: OwnedFd,
@@ -31,11 +33,17 @@ impl Descriptor {
         Ok(Self { epoll, timer, socket_events: None, timer_expiry: None })
     }
 
+    /// Forgets both descriptors in a forked child. The child may have reused their numbers, and `fstat`
+    /// cannot tell, since all such objects share one inode.
+    pub fn abandon(self) {
+        std::mem::forget(self);
+    }
+
     pub fn as_fd(&self) -> BorrowedFd<'_> {
         self.epoll.as_fd()
     }
 
-    pub fn watch_socket(&mut self, socket: &OwnedFd, is_blocked: bool) -> io::Result<()> {
+    pub fn watch_socket(&mut self, socket: &Socket, is_blocked: bool) -> io::Result<()> {
         let events = if is_blocked { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
         match self.socket_events {
             None => epoll::add(&self.epoll, socket, NO_DATA, events)?,
@@ -47,7 +55,7 @@ impl Descriptor {
     }
 
     /// Closing `socket` is not enough, since a forked child may hold it open.
-    pub fn remove_socket(&mut self, socket: &OwnedFd) {
+    pub fn remove_socket(&mut self, socket: &Socket) {
         if self.socket_events.take().is_some() {
             // It fails only for a socket that is not registered.
             let _ = epoll::delete(&self.epoll, socket);

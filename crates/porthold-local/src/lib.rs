@@ -13,18 +13,21 @@
 //! | `view` | Hits, and the position that proves the reader's history |
 //! | `channel` | The requests in flight: their deadlines, retries and completions |
 //! | `request` | Encodes each kind of request, and interprets its replies |
-//! | `link`, `target` | The socket and its handshake, and the node that it leads to |
+//! | `target`, `connector` | The node, and the search for its address |
+//! | `socket`, `link` | The socket, and its handshake and buffers |
 //! | `write_lock` | The primary's write lock, on a socket of its own |
 //! | `descriptor`, `fork` | The pollable descriptor, and the detection of a forked child |
 
 mod channel;
 mod commands;
+mod connector;
 mod descriptor;
 mod fork;
 mod link;
 mod reader;
 mod reads;
 mod request;
+mod socket;
 mod target;
 mod types;
 mod view;

@@ -1,22 +1,21 @@
 //! One non-blocking connection to the node: its handshake and its buffers.
 
-use std::io::{self, IoSliceMut};
+use std::io::IoSliceMut;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
-use std::os::linux::net::SocketAddrExt;
 
 use porthold_core::{Error, LogPosition, Result};
 use porthold_protocol::resp::attach::{
-    AttachReply, Challenge, MAX_DESCRIPTOR_COUNT, Purpose, Transcript,
+    AttachAddress, AttachReply, Challenge, MAX_DESCRIPTOR_COUNT, Purpose, Transcript,
 };
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{
-    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags,
-    Shutdown, SocketAddrUnix, SocketFlags, SocketType, connect, recv, recvmsg, send, shutdown,
-    socket_with,
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, Shutdown, recv,
+    recvmsg, send, shutdown,
 };
 
+use crate::socket::Socket;
 use crate::target::Target;
 
 /// The least room of a receive. Only the part that replies have filled is resident.
@@ -31,7 +30,8 @@ enum Phase {
 }
 
 pub(crate) struct Link {
-    pub socket: OwnedFd,
+    pub socket: Socket,
+    address: AttachAddress,
     phase: Phase,
     /// Received bytes, from the start of a reply.
     pub input: Vec<u8>,
@@ -43,27 +43,11 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn connect(target: &Target) -> Result<Self> {
-        let open_socket = || -> io::Result<OwnedFd> {
-            let address = target.address.to_socket_address()?;
-            let address = match address.as_pathname() {
-                Some(path) => SocketAddrUnix::new(path),
-                None => {
-                    SocketAddrUnix::new_abstract_name(address.as_abstract_name().unwrap_or(&[]))
-                }
-            }?;
-            let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
-            let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
-            // A Unix socket connects at once, or fails if the listener's backlog is full.
-            connect(&socket, &address)?;
-            Ok(socket)
-        };
-        let socket = open_socket().map_err(|error| {
-            let Target { node_name, address, .. } = target;
-            Error::Unavailable(format!("cannot reach {node_name} at address={address}: {error}"))
-        })?;
+        let (socket, address) = target.connect()?;
         let phase = Phase::AwaitingChallenge;
         Ok(Self {
             socket,
+            address,
             phase,
             input: Vec::new(),
             output: Vec::new(),
@@ -97,7 +81,9 @@ impl Link {
     ) -> Result<Option<Vec<OwnedFd>>> {
         if let Phase::AwaitingReply(transcript, token) = &self.phase {
             let Some((reply, descriptors)) = self.receive_message()? else { return Ok(None) };
-            transcript.verify_reply(token, &AttachReply(reply))?;
+            let result = transcript.verify_reply(token, &AttachReply(reply));
+            target.connector.record_handshake(&self.address, result.is_ok());
+            result?;
             self.phase = Phase::Open;
             return Ok(Some(descriptors));
         }
@@ -106,7 +92,7 @@ impl Link {
         target.check_identity(challenge.parse_identity()?, &target.node_name)?;
         let token = target.get_token();
         let transcript =
-            Transcript::answer_challenge(&target.address, &challenge, &token, position, purpose);
+            Transcript::answer_challenge(&self.address, &challenge, &token, position, purpose);
         self.output.extend_from_slice(&transcript.request().0);
         self.phase = Phase::AwaitingReply(transcript.into(), token);
         self.send_output()?;

@@ -33,7 +33,7 @@ use crate::{AttachOptions, ReadMode, ReaderStatistics, RequestId};
 /// fails: the node has another history, so discard what was read and attach again.
 ///
 /// After `fork`, both processes may use the reader. The child opens its own connection, and has none
-/// of the parent's requests. It must not close the reader's descriptors by other means.
+/// of the parent's requests. Before its first call, it may close every inherited descriptor.
 pub struct Reader {
     pub(crate) channel: Channel,
     pub(crate) timeout: Duration,

@@ -7,10 +7,13 @@ use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_protocol::resp::attach::AttachAddress;
 
+use crate::connector::Connector;
+use crate::socket::Socket;
+
 pub(crate) struct Target {
     cluster_file: PathBuf,
     pub node_name: String,
-    pub address: AttachAddress,
+    pub connector: Connector,
     pub identity: DatabaseIdentity,
     pub page_count: u64,
     token: TokenSource,
@@ -36,13 +39,21 @@ impl Target {
             None => TokenSource::Files(Credentials::load_for_client(&cluster, &cluster_file)?),
         };
         Ok(Self {
+            connector: Connector::new(&cluster, &cluster_file, node_name),
             // An engine may change its working directory.
             cluster_file: std::path::absolute(&cluster_file).unwrap_or(cluster_file),
             node_name: node_name.into(),
-            address: AttachAddress::new(&cluster, node_name),
             identity: cluster.get_identity(),
             page_count: cluster.page_count,
             token,
+        })
+    }
+
+    /// Connects to the node without blocking, and returns the address at which it listens.
+    pub fn connect(&self) -> Result<(Socket, AttachAddress)> {
+        self.connector.connect().map_err(|error| {
+            let (node_name, address) = (&self.node_name, &self.connector.default_address);
+            Error::Unavailable(format!("cannot reach {node_name} at address={address}: {error}"))
         })
     }
 
@@ -63,11 +74,17 @@ impl Target {
         Err(Error::Diverged(format!("{source} has {identity}, and this reader has {expected}")))
     }
 
-    /// Fails if the cluster file now describes another database, whose node has another address.
+    /// Fails if the cluster file now describes another database or node, which this reader never accepts.
     pub fn check_cluster_file(&self) -> Result<()> {
-        match ClusterConfig::load(&self.cluster_file) {
-            Ok(cluster) => self.check_identity(cluster.get_identity(), "the cluster file"),
-            Err(_) => Ok(()),
+        let Ok(cluster) = ClusterConfig::load(&self.cluster_file) else { return Ok(()) };
+        self.check_identity(cluster.get_identity(), "the cluster file")?;
+        let Some(node) = cluster.find_node(&self.node_name) else { return Ok(()) };
+        if AttachAddress::new(&cluster, &node.name).is_same_node(&self.connector.default_address) {
+            return Ok(());
         }
+        Err(Error::Diverged(format!(
+            "the cluster file now has another log, and {} at address={}",
+            node.name, node.address
+        )))
     }
 }

@@ -68,6 +68,15 @@ impl Region {
         Ok(region)
     }
 
+    /// As [`Self::map_file`], and keeps no descriptor, whose number a forked child could reuse.
+    pub(crate) fn map_foreign_file(
+        file: &Arc<File>,
+        offset: u64,
+        length: usize,
+    ) -> io::Result<Self> {
+        Ok(Self { file: None, ..Self::map_file(file, offset, length)? })
+    }
+
     /// Maps another process's `file` from `offset`, a multiple of the base page size. The region allows
     /// only relaxed loads and [`Self::copy_optimistically`].
     pub(crate) fn map_read_only(file: &File, offset: u64, length: usize) -> io::Result<Self> {

@@ -48,9 +48,12 @@ impl ArrayLengths {
         ARRAYS_OFFSET + self.bucket_bytes.next_multiple_of(HUGE_PAGE_BYTES) as u64
     }
 
-    fn map_hints(&self, file: &Arc<File>) -> io::Result<UsageHints> {
-        let frames = Region::map_file(file, ARRAYS_OFFSET, self.hint_bytes)?;
-        Ok(UsageHints::new(frames, Region::map_file(file, 0, size_of::<SampleSlots>())?))
+    fn map_hints(
+        &self,
+        map_range: impl Fn(u64, usize) -> io::Result<Region>,
+    ) -> io::Result<UsageHints> {
+        let frames = map_range(ARRAYS_OFFSET, self.hint_bytes)?;
+        Ok(UsageHints::new(frames, map_range(0, size_of::<SampleSlots>())?))
     }
 }
 
@@ -72,7 +75,8 @@ impl ReaderFiles {
             shared_file.map_frames(&mut regions)?;
             regions.buckets = Region::map_file(&index, ARRAYS_OFFSET, lengths.bucket_bytes)?;
             regions.undo_ring = Region::map_file(&index, lengths.get_undo_offset(), RING_BYTES)?;
-            regions.hints = Some(lengths.map_hints(&hints)?);
+            let map_range = |offset, length| Region::map_file(&hints, offset, length);
+            regions.hints = Some(lengths.map_hints(map_range)?);
             files.push(Arc::new(shared_file.reopen_read_only()?));
         }
         let table = FrameTable::create(layout.page_size, regions);
@@ -122,7 +126,9 @@ pub(crate) fn map_reader_files(descriptors: Vec<OwnedFd>) -> io::Result<FrameTab
         images: Region::map_read_only(shared_file, images.offset, images.length)?,
         buckets: Region::map_read_only(index, ARRAYS_OFFSET, lengths.bucket_bytes)?,
         undo_ring: Region::map_read_only(index, lengths.get_undo_offset(), RING_BYTES)?,
-        hints: Some(lengths.map_hints(hints)?),
+        hints: Some(
+            lengths.map_hints(|offset, length| Region::map_foreign_file(hints, offset, length))?,
+        ),
     };
     Ok(FrameTable::from_regions(page_size, regions))
 }

@@ -32,22 +32,26 @@ pub(crate) struct ReaderSocket {
 }
 
 impl ReaderSocket {
-    /// Binds the address of the compute `node_name`. Returns `None` if another process holds its
-    /// abstract address: any user can, and that must not keep the node from starting.
+    /// Binds the address of the compute `node_name`. Returns `None` if the system allows no abstract socket.
     pub(crate) async fn bind(cluster: &ClusterConfig, node_name: &str) -> Result<Option<Self>> {
-        let address = AttachAddress::new(cluster, node_name);
-        let result = match address.get_path() {
-            Some(path) => bind_unix_socket(&path).await,
-            None => bind_abstract_socket(&address),
-        };
-        match result {
-            Ok(listener) => Ok(Some(Self { listener, address })),
-            Err(error) if address.get_path().is_none() => {
-                tracing::warn!(%address, %error, "no process can attach; set unix_socket_directory");
-                Ok(None)
-            }
-            Err(error) => Err(Error::Invalid(format!("cannot listen on {address}: {error}"))),
+        let mut address = AttachAddress::new(cluster, node_name);
+        if let Some(path) = address.get_path() {
+            let describe = |error| Error::Invalid(format!("cannot listen on {address}: {error}"));
+            let listener = bind_unix_socket(&path).await.map_err(describe)?;
+            return Ok(Some(Self { listener, address }));
         }
+        let mut result = bind_abstract_socket(&address);
+        // Any user can hold the default name, and so does this node of an unmarked copy.
+        if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse) {
+            let fallback = address.create_fallback();
+            tracing::warn!(%address, %fallback, "another process holds the address for readers");
+            address = fallback;
+            result = bind_abstract_socket(&address);
+        }
+        if let Err(error) = &result {
+            tracing::warn!(%address, %error, "no process can attach; set unix_socket_directory");
+        }
+        Ok(result.ok().map(|listener| Self { listener, address }))
     }
 }
 

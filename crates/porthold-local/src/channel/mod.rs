@@ -121,7 +121,9 @@ impl Channel {
         if self.fork_detector.is_child() {
             self.fork_detector.reset();
             self.link = None;
-            self.descriptor = None;
+            if let Some(descriptor) = self.descriptor.take() {
+                descriptor.abandon();
+            }
             self.requests.clear();
             self.detached_count = 0;
             self.completions.clear();

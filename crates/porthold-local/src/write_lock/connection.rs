@@ -1,6 +1,5 @@
 //! A writer's open socket, and the thread that shows the primary that the writer is running.
 
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -17,6 +16,7 @@ use tokio_util::codec::Decoder;
 
 use crate::descriptor::convert_duration;
 use crate::link::describe_loss;
+use crate::socket::Socket;
 
 const RECEIVE_BYTES: usize = 64 << 10;
 /// The thread ends once the lock has not been used for this long.
@@ -35,7 +35,7 @@ pub(super) enum Activity {
 
 /// What the caller shares with the thread.
 struct Shared {
-    socket: OwnedFd,
+    socket: Socket,
     /// Held while a frame is sent. A wait for a `parking_lot` mutex would lock a process-wide table,
     /// which a forked child can inherit locked.
     state: Mutex<State>,
@@ -59,7 +59,7 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(socket: OwnedFd) -> Self {
+    pub fn new(socket: Socket) -> Self {
         let state = State {
             activity: Activity::Idle,
             requested_at: Instant::now(),
@@ -123,7 +123,7 @@ impl Connection {
         }
     }
 
-    pub fn get_socket(&self) -> &OwnedFd {
+    pub fn get_socket(&self) -> &Socket {
         &self.shared.socket
     }
 
@@ -207,7 +207,7 @@ impl Shared {
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Blocks until `socket` has `events`, a signal arrives, or `deadline`.
-pub(super) fn wait_for_socket(socket: &OwnedFd, events: PollFlags, deadline: Instant) {
+pub(super) fn wait_for_socket(socket: &Socket, events: PollFlags, deadline: Instant) {
     let timeout = convert_duration(deadline.saturating_duration_since(Instant::now()));
     // The caller's next system call reports any error.
     let _ = poll(&mut [PollFd::new(socket, events)], Some(&timeout));

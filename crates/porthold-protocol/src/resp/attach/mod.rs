@@ -2,25 +2,23 @@
 //!
 //! 1. The node sends a [`Challenge`].
 //! 2. The reader sends an [`AttachRequest`], with the proof that it has a token.
-//! 3. The node sends an [`AttachReply`], with the proof that it has the same token, and the
-//!    descriptors of its cache. The socket then serves the request's [`Purpose`].
+//! 3. The node sends an [`AttachReply`], with the proof that it has the same token, the fingerprint of its
+//!    addresses and the descriptors of its cache. The socket then serves the request's [`Purpose`].
 //!
 //! Any process can bind an abstract address while the node is down. So no token is ever sent, and each
 //! proof is an HMAC of both nonces and the socket's name. Every message has a fixed size.
 
-use std::io;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::SocketAddr;
-use std::path::PathBuf;
+mod address;
 
 use bytes::{Buf, BufMut};
-use porthold_config::ClusterConfig;
 use porthold_core::{
     DatabaseId, DatabaseIdentity, EpochId, Error, Incarnation, LogPosition, Lsn, Result,
 };
 use ring::hmac;
 use ring::rand::SystemRandom;
 
+pub use self::address::AttachAddress;
+use self::address::Fingerprint;
 use crate::resp::parse_error;
 use crate::version::{Preface, VersionRange, get_offered_versions};
 
@@ -33,6 +31,9 @@ pub const REPLY_BYTES: usize = 512;
 /// The most descriptors that accompany a reply.
 pub const MAX_DESCRIPTOR_COUNT: usize = 8;
 
+/// The first protocol version whose replies end with a [`Fingerprint`].
+const FINGERPRINT_VERSION: u32 = 8;
+const FINGERPRINT_OFFSET: usize = REPLY_BYTES - size_of::<Fingerprint>();
 const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 32;
 const REQUEST_BODY_BYTES: usize = size_of::<Preface>() + NONCE_BYTES + 8 + 8 + 1;
@@ -44,53 +45,6 @@ pub enum Purpose {
     Commands = 0,
     /// The messages of the [write lock](crate::write_lock), which require the read-write token.
     WriteLock = 1,
-}
-
-/// Where a node accepts readers.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct AttachAddress {
-    /// `unix_socket_directory`. Without it, `name` is in the abstract namespace.
-    directory: Option<PathBuf>,
-    name: String,
-}
-
-impl AttachAddress {
-    /// Returns the address of the compute `node_name` of `cluster`.
-    pub fn new(cluster: &ClusterConfig, node_name: &str) -> Self {
-        let directory = cluster.settings.unix_socket_directory.clone();
-        let name = if directory.is_some() {
-            format!("{node_name}.shm")
-        } else {
-            format!("porthold/{}/{}/{node_name}", cluster.database, cluster.get_incarnation())
-        };
-        Self { directory, name }
-    }
-
-    /// Returns the socket's path, unless the address is abstract.
-    pub fn get_path(&self) -> Option<PathBuf> {
-        self.directory.as_ref().map(|directory| directory.join(&self.name))
-    }
-
-    /// Returns the address for `bind` and `connect`.
-    ///
-    /// # Errors
-    ///
-    /// If the path is too long for a socket.
-    pub fn to_socket_address(&self) -> io::Result<SocketAddr> {
-        match self.get_path() {
-            Some(path) => SocketAddr::from_pathname(path),
-            None => SocketAddr::from_abstract_name(&self.name),
-        }
-    }
-}
-
-impl std::fmt::Display for AttachAddress {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self.get_path() {
-            Some(path) => path.display().fmt(formatter),
-            None => write!(formatter, "@{}", self.name),
-        }
-    }
 }
 
 /// The node's first message.
@@ -158,13 +112,20 @@ pub struct Transcript {
     /// The challenge, the request without its proof, and the socket's name.
     bytes: Vec<u8>,
     request: AttachRequest,
+    /// This end's, unless the other end is too old to exchange one.
+    fingerprint: Option<Fingerprint>,
 }
 
 impl Transcript {
     /// Joins the messages that were exchanged at `address`.
     pub fn new(address: &AttachAddress, challenge: &Challenge, request: AttachRequest) -> Self {
         let parts = [&challenge.0[..], &request.0[..REQUEST_BODY_BYTES], address.name.as_bytes()];
-        Self { bytes: parts.concat(), request }
+        let has_fingerprint = |message: &[u8]| {
+            decode_versions(message).is_some_and(|versions| versions.max >= FINGERPRINT_VERSION)
+        };
+        let fingerprint = (has_fingerprint(&challenge.0) && has_fingerprint(&request.0))
+            .then_some(address.fingerprint);
+        Self { bytes: parts.concat(), request, fingerprint }
     }
 
     /// Answers `challenge` for a reader that has `token` and may have seen the log up to `position`.
@@ -202,9 +163,12 @@ impl Transcript {
     /// Returns the reply with `result`. It has a proof only if the reader has proved `token`.
     pub fn create_reply(&self, token: Option<&str>, result: Result<(), &Error>) -> AttachReply {
         let mut reply = [0; REPLY_BYTES];
+        if let Some(fingerprint) = self.fingerprint {
+            reply[FINGERPRINT_OFFSET..].copy_from_slice(fingerprint.0.as_flattened());
+        }
         let (proof, body) = reply.split_at_mut(PROOF_BYTES);
         let text = result.err().map(Error::to_string).unwrap_or_default();
-        let length = text.len().min(body.len());
+        let length = text.len().min(FINGERPRINT_OFFSET - PROOF_BYTES);
         body[..length].copy_from_slice(&text.as_bytes()[..length]);
         if let Some(token) = token {
             let tag = hmac::sign(&create_key(token), &self.format_node_claim(body));
@@ -217,13 +181,23 @@ impl Transcript {
     ///
     /// # Errors
     ///
-    /// The node's refusal, or [`Error::Unauthorized`] if the reply does not prove `token`.
+    /// [`Error::Unavailable`] if the node is of another cluster, whatever else it says.
+    /// [`Error::Unauthorized`] if the reply does not prove `token`. Otherwise the node's refusal.
     pub fn verify_reply(&self, token: &str, reply: &AttachReply) -> Result<()> {
+        if let Some(fingerprint) = self.fingerprint
+            && !fingerprint.is_same_node(&Fingerprint::decode(&reply.0[FINGERPRINT_OFFSET..]))
+        {
+            return Err(Error::Unavailable(
+                "the node at this socket has neither the address nor the log that the cluster file \
+                 names, so it belongs to another copy of the database"
+                    .into(),
+            ));
+        }
         let (proof, body) = reply.0.split_at(PROOF_BYTES);
         if hmac::verify(&create_key(token), &self.format_node_claim(body), proof).is_err() {
             return Err(Error::Unauthorized("the token is wrong, or the node lacks it".into()));
         }
-        let text = String::from_utf8_lossy(body);
+        let text = String::from_utf8_lossy(&reply.0[PROOF_BYTES..FINGERPRINT_OFFSET]);
         let text = text.trim_end_matches('\0');
         if text.is_empty() {
             return Ok(());
@@ -281,7 +255,53 @@ mod tests {
     const POSITION: LogPosition = LogPosition { epoch_id: EpochId(7), lsn: Lsn(900) };
 
     fn create_address(name: &str) -> AttachAddress {
-        AttachAddress { directory: None, name: name.into() }
+        AttachAddress { directory: None, name: name.into(), fingerprint: Fingerprint([[1; 8]; 4]) }
+    }
+
+    #[test]
+    fn a_node_of_another_cluster_is_refused_before_its_result_or_token_counts() {
+        let address = create_address("primary");
+        let challenge = Challenge::new(DatabaseIdentity::default());
+        let reader =
+            Transcript::answer_challenge(&address, &challenge, "a", POSITION, Purpose::Commands);
+        for (digests, is_same_node) in
+            [([1, 2, 2, 2], true), ([2, 1, 1, 2], true), ([2, 1, 2, 2], false), ([2; 4], false)]
+        {
+            let fingerprint = Fingerprint(digests.map(|byte| [byte; 8]));
+            let address = AttachAddress { fingerprint, ..address.clone() };
+            let node = Transcript::new(&address, &challenge, *reader.request());
+            let divergence = Error::Diverged("x".into());
+            for (token, result) in
+                [(Some("a"), Ok(())), (Some("a"), Err(&divergence)), (None, Ok(()))]
+            {
+                let result = reader.verify_reply("a", &node.create_reply(token, result));
+                assert_eq!(
+                    matches!(result, Err(Error::Unavailable(_))),
+                    !is_same_node,
+                    "{digests:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn an_end_of_version_7_exchanges_no_fingerprint() {
+        let address = create_address("primary");
+        let old_preface = VersionRange { min: 7, max: 7 }.encode_preface();
+        let mut challenge = Challenge::new(DatabaseIdentity::default());
+        let mut request =
+            *Transcript::answer_challenge(&address, &challenge, "a", POSITION, Purpose::Commands)
+                .request();
+        request.0[..size_of::<Preface>()].copy_from_slice(old_preface.as_flattened());
+        let reply = Transcript::new(&address, &challenge, request).create_reply(Some("a"), Ok(()));
+        assert!(reply.0[PROOF_BYTES..].iter().all(|byte| *byte == 0));
+
+        challenge.0[..size_of::<Preface>()].copy_from_slice(old_preface.as_flattened());
+        let reader =
+            Transcript::answer_challenge(&address, &challenge, "a", POSITION, Purpose::Commands);
+        let reply = reader.create_reply(Some("a"), Ok(()));
+        assert!(reply.0[PROOF_BYTES..].iter().all(|byte| *byte == 0));
+        assert_eq!(reader.verify_reply("a", &reply), Ok(()));
     }
 
     #[test]
