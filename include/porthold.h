@@ -6,7 +6,8 @@
 // - A pointer may be NULL only where that is stated, or if its length is 0. Any other NULL gives
 //   PORTHOLD_INVALID. The pointers of one call must not overlap, and none is kept after the call.
 // - A reader or a commit may be used by one thread at a time. After fork, both processes may go on
-//   using a reader. The child has none of the parent's requests, and must not close its descriptors.
+//   using a reader. The child has none of the parent's requests. Before its first call, it may close
+//   every inherited descriptor.
 // - The library starts no thread, raises no signal and prints nothing. Attaching installs a handler of
 //   SIGBUS, which passes any fault outside the cache to the previous handler.
 
@@ -68,6 +69,9 @@ typedef enum {
 
 // An atomic commit: an id, and operations that apply in order. An id has one outcome, however often it
 // is sent. If adding an operation fails, so does sending, with the same error.
+//
+// Adding one fails once the commit has been sent. If an attempt may have committed, without that
+// operation, sending then gives `PORTHOLD_UNKNOWN`, which only `porthold_resume_commit` can settle.
 typedef struct porthold_commit porthold_commit;
 
 // One thread's attachment to a node's cache. It reconnects by itself after the node restarts.

@@ -14,7 +14,7 @@ mod page_reads;
 pub mod resp;
 
 pub use client::{
-    Client, ClientOptions, ClientStatistics, Commit, CommitAttempt, ForwardedReply, NodeAddress,
+    Client, ClientOptions, ClientStatistics, Commit, CommitCall, ForwardedReply, NodeAddress,
     NodeStatus, PageSlice, Pages, Query, Session, Slice,
 };
 pub use log_client::{LogClient, RoundClient};

@@ -198,9 +198,7 @@ impl ReadRequest {
         if self.token > snapshot.lsn() && self.token > compute.cache().visible_lsn() {
             return Ok(ReadProgress::NotStarted);
         }
-        compute.check_token(self.token)?;
-        data.lsn = snapshot.lsn();
-        let (bytes, page_lsns) = self.prepare_buffers(data);
+        let (bytes, page_lsns) = self.accept_snapshot(compute, snapshot, data)?;
         let start_read = match self.mode {
             ReadMode::Ordinary => Snapshot::start_read,
             _ => Snapshot::start_read_without_readahead,
@@ -231,7 +229,7 @@ impl ReadRequest {
     ) -> Result<ReadData> {
         let deadline = started_at + self.timeout;
         // A known loss is reported without a wait for `position`.
-        compute.check_token(self.token)?;
+        self.check_tokens(compute)?;
         let cache = compute.cache();
         let mut snapshot = match self.repeat_lsn {
             Some(lsn) => {
@@ -243,12 +241,12 @@ impl ReadRequest {
         compute.confirm_token(self.token, deadline).await?;
         let (mut data, options) = (ReadData::default(), self.create_options(deadline));
         loop {
-            data.lsn = snapshot.lsn();
-            let (bytes, page_lsns) = self.prepare_buffers(&mut data);
+            let (bytes, page_lsns) = self.accept_snapshot(compute, snapshot, &mut data)?;
             match snapshot.read_batch(&self.slices, bytes, page_lsns, options).await {
                 Err(error) if self.can_restart_after(&error, compute) => {}
                 result => return result.map(|()| data),
             }
+            // Any newer snapshot satisfies the position.
             snapshot = compute.snapshot(Position::Min(Lsn(0)), deadline).await?;
         }
     }
@@ -256,9 +254,33 @@ impl ReadRequest {
     /// Returns whether a read of pages failed with `error` because the horizon passed its LSN, and
     /// this request accepts a newer one.
     pub(crate) fn can_restart_after(&self, error: &Error, compute: &Compute) -> bool {
-        let horizon = compute.cache().horizon().min(compute.cache().visible_lsn());
-        matches!(*error, Error::TooOld { lsn, .. } if lsn < horizon)
+        matches!(*error, Error::TooOld { lsn, .. } if lsn < compute.cache().horizon())
             && !matches!(self.position, Position::At(_))
+    }
+
+    /// Fails if a restore up to the visible LSN has lost the token of `SESSION` or of `MIN`.
+    #[inline]
+    fn check_tokens(&self, compute: &Compute) -> Result<()> {
+        if let Position::Min(token) = self.position {
+            compute.check_token(token)?;
+        }
+        compute.check_token(self.token)
+    }
+
+    /// Gives `data` the LSN of `snapshot`, and returns its buffers. Every snapshot passes through here,
+    /// since any of them may be the first above a gap (invariant 15).
+    #[inline]
+    fn accept_snapshot<'a>(
+        &self,
+        compute: &Compute,
+        snapshot: Snapshot<'_>,
+        data: &'a mut ReadData,
+    ) -> Result<(&'a mut [u8], &'a mut [Lsn])> {
+        self.check_tokens(compute)?;
+        data.lsn = snapshot.lsn();
+        data.bytes.resize(data.bytes.len().max(self.total_length), 0);
+        data.page_lsns.resize(self.slices.len(), Lsn(0));
+        Ok((&mut data.bytes[..self.total_length], &mut data.page_lsns))
     }
 
     #[inline]
@@ -268,12 +290,6 @@ impl ReadRequest {
             deadline,
             priority: if is_prefetch { Priority::Prefetch } else { Priority::Demand },
         }
-    }
-
-    fn prepare_buffers<'a>(&self, data: &'a mut ReadData) -> (&'a mut [u8], &'a mut [Lsn]) {
-        data.bytes.resize(data.bytes.len().max(self.total_length), 0);
-        data.page_lsns.resize(self.slices.len(), Lsn(0));
-        (&mut data.bytes[..self.total_length], &mut data.page_lsns)
     }
 
     /// Appends the reply for `data`, which this request produced.

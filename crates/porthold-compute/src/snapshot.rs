@@ -85,7 +85,9 @@ impl Compute {
                 let is_fresh = shared.is_fresh();
                 let snapshot = shared.cache.snapshot();
                 self.check_token(lsn)?;
-                Ok((is_fresh && snapshot.lsn() >= lsn).then_some(snapshot))
+                // The horizon passes the visible LSN while replay is paused.
+                let min_lsn = lsn.max(shared.cache.horizon());
+                Ok((is_fresh && snapshot.lsn() >= min_lsn).then_some(snapshot))
             }
             Position::At(lsn) if lsn <= shared.cache.visible_lsn() => {
                 shared.cache.snapshot_at(lsn).map(Some)
@@ -106,7 +108,12 @@ impl Compute {
             return Ok(snapshot);
         }
         let cache = self.cache();
-        if let Position::Min(lsn) | Position::At(lsn) = position {
+        let min_lsn = match position {
+            Position::Latest => None,
+            Position::Min(lsn) => Some(lsn.max(cache.horizon())),
+            Position::At(lsn) => Some(lsn),
+        };
+        if let Some(lsn) = min_lsn {
             if lsn > cache.visible_lsn() {
                 self.shared.feed.signal_demand();
             }

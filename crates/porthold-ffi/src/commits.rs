@@ -10,17 +10,41 @@ use crate::status::{Status, run_guarded, silence_panics};
 
 /// An atomic commit: an id, and operations that apply in order. An id has one outcome, however often it
 /// is sent. If adding an operation fails, so does sending, with the same error.
+///
+/// Adding one fails once the commit has been sent. If an attempt may have committed, without that
+/// operation, sending then gives `PORTHOLD_UNKNOWN`, which only `porthold_resume_commit` can settle.
 pub struct Commit {
     id: CString,
     /// The first error in building it, so that a commit is never sent without one of its operations.
     inner: Result<porthold_local::Commit>,
     was_sent: bool,
+    /// Whether an operation was refused because of `was_sent`. `inner` still tracks the earlier attempts.
+    has_late_operation: bool,
 }
 
 impl Commit {
     fn get_inner(&mut self) -> Result<&mut porthold_local::Commit> {
         self.inner.as_mut().map_err(|error| error.clone())
     }
+
+    /// Returns the commit, unless it lacks an operation. No further one can be added.
+    fn prepare_send(&mut self) -> Result<&mut porthold_local::Commit> {
+        self.was_sent = true;
+        self.check_operations()?;
+        self.get_inner()
+    }
+
+    /// Fails if an operation was added after the commit had been sent.
+    fn check_operations(&mut self) -> Result<()> {
+        if self.has_late_operation {
+            self.get_inner()?.resolve_outcome(Err(describe_late_operation()))?;
+        }
+        Ok(())
+    }
+}
+
+fn describe_late_operation() -> Error {
+    Error::Invalid("the commit has been sent, so no operation can be added".into())
 }
 
 fn store_commit(
@@ -33,7 +57,8 @@ fn store_commit(
         *output = std::ptr::null_mut();
         let inner = create()?;
         let id = CString::new(inner.id()).expect("an id is a C string or a UUID");
-        *output = Box::into_raw(Box::new(Commit { id, inner: Ok(inner), was_sent: false }));
+        let commit = Commit { id, inner: Ok(inner), was_sent: false, has_late_operation: false };
+        *output = Box::into_raw(Box::new(commit));
         Ok(())
     })
 }
@@ -45,7 +70,8 @@ fn append_operation(
     run_guarded(|| {
         let commit = require_pointer(commit, "commit")?;
         if commit.was_sent {
-            return Err(Error::Invalid("the commit has been sent, so it cannot change".into()));
+            commit.has_late_operation = true;
+            return Err(describe_late_operation());
         }
         let inner =
             std::mem::replace(&mut commit.inner, Err(Error::Unsupported("a failed commit")));
@@ -203,8 +229,7 @@ pub extern "C" fn porthold_send_commit(
 ) -> Status {
     run_on_reader(reader, |reader| {
         let commit = require_pointer(commit, "commit")?;
-        commit.was_sent = true;
-        let inner = commit.get_inner()?;
+        let inner = commit.prepare_send()?;
         store_lsn(lsn, reader.run_in_session(session, |it, session| it.commit(session, inner))?);
         Ok(())
     })
@@ -227,8 +252,7 @@ pub extern "C" fn porthold_start_commit(
     run_on_reader(reader, |reader| {
         let commit = require_pointer(commit, "commit")?;
         let request = require_pointer(request, "request")?;
-        commit.was_sent = true;
-        let inner = commit.get_inner()?;
+        let inner = commit.prepare_send()?;
         *request = reader.run_in_session(session, |it, session| it.start_commit(session, inner))?.0;
         Ok(())
     })
@@ -244,10 +268,12 @@ pub extern "C" fn porthold_finish_commit(
     lsn: Option<&mut u64>,
 ) -> Status {
     run_on_reader(reader, |reader| {
-        let inner = require_pointer(commit, "commit")?.get_inner()?;
+        let commit = require_pointer(commit, "commit")?;
+        let inner = commit.get_inner()?;
         let result = reader.run_in_session(session, |reader, session| {
             reader.finish_commit(RequestId(request), session, inner)
         });
+        commit.check_operations()?;
         store_lsn(lsn, result?);
         Ok(())
     })

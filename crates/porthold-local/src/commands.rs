@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_client::{Commit, Session};
+use porthold_client::{Commit, CommitCall, Session};
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::MAX_OPERATIONS;
 
@@ -42,8 +42,8 @@ impl Reader {
         let result = commit.check_limits().and_then(|_| {
             let pending = PendingCommit {
                 commit: commit.clone(),
-                token,
-                attempt: None,
+                call: CommitCall::default(),
+                session_token: token,
                 caller_attempt_count: commit.count_attempts() + 1,
             };
             self.channel.start_request(
@@ -54,7 +54,8 @@ impl Reader {
         });
         match result {
             Ok(request) => {
-                commit.start_attempt(token);
+                // The request has a copy of `commit`, and may be cancelled after any attempt.
+                CommitCall::default().start_attempt(commit, token);
                 Ok(request)
             }
             Err(error) => {
@@ -75,27 +76,23 @@ impl Reader {
         commit: &mut Commit,
     ) -> Result<Lsn> {
         let is_expected = |command: &Command| match command {
-            Command::Commit(pending) => pending.commit.id() == commit.id(),
+            Command::Commit(pending) => pending.commit.has_same_request(commit),
             _ => false,
         };
-        let result = match self.channel.finish_request(request, is_expected) {
-            Ok((Command::Commit(pending), result)) => {
-                // This request knows nothing of a later one, which may have committed.
-                if commit.count_attempts() == pending.caller_attempt_count {
-                    *commit = pending.commit;
-                }
-                result.map(|outcome| match outcome {
-                    Outcome::Lsn(lsn) => lsn,
-                    _ => unreachable!("a commit's outcome is an LSN"),
-                })
-            }
+        let (pending, result) = match self.channel.finish_request(request, is_expected) {
+            Ok((Command::Commit(pending), result)) => (pending, result),
             Ok(_) => unreachable!("`is_expected` accepts only a commit"),
-            Err(error) => Err(error),
+            Err(error) => return commit.resolve_outcome(Err(error)),
         };
-        if let Ok(lsn) | Err(Error::Conflict { lsn, .. }) = result {
-            session.advance_token(lsn);
+        // This request knows nothing of a later one, which may have committed.
+        if commit.count_attempts() == pending.caller_attempt_count {
+            *commit = pending.commit;
         }
-        commit.resolve_outcome(result)
+        let result = result.map(|outcome| match outcome {
+            Outcome::Lsn(lsn) => lsn,
+            _ => unreachable!("a commit's outcome is an LSN"),
+        });
+        pending.call.finish(commit, session, result)
     }
 
     /// Keeps `snapshot` readable for another `retention`, until it has been superseded for the cluster's

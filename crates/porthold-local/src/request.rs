@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_client::{Commit, CommitAttempt, Slice};
+use porthold_client::{Commit, CommitCall, Slice};
 use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::{
     PackedPosition, PackedRead, PackedReply, PackedSlice, ReadMode, Reply, RespBuffer, parse_error,
@@ -23,9 +23,8 @@ pub(crate) struct Miss {
 
 pub(crate) struct PendingCommit {
     pub commit: Commit,
-    /// The `SESSION` value of the next attempt.
-    pub token: Lsn,
-    pub attempt: Option<CommitAttempt>,
+    pub call: CommitCall,
+    pub session_token: Lsn,
     /// The attempts of the caller's `Commit`, this request included. Another request raises its count.
     pub caller_attempt_count: u64,
 }
@@ -119,9 +118,9 @@ impl Command {
                 read.encode_command(slices, output);
             }
             Self::Commit(pending) => {
-                pending.attempt = Some(pending.commit.start_attempt(pending.token));
-                put_header(output, pending.commit.count_words(pending.token));
-                pending.commit.encode_command(output, pending.token, timeout_ms);
+                let token = pending.call.start_attempt(&mut pending.commit, pending.session_token);
+                put_header(output, pending.commit.count_words(token));
+                pending.commit.encode_command(output, token, timeout_ms);
             }
             Self::Call { encoded_words, word_count, .. } => {
                 put_header(output, *word_count);
@@ -134,17 +133,15 @@ impl Command {
     pub fn decode_reply(&mut self, reply: Reply<'_>) -> Result<Outcome> {
         if let Reply::Error(text) = reply {
             let error = parse_error(text);
-            if let Self::Commit(pending) = self
-                && let Some(attempt) = pending.attempt
-            {
-                pending.commit.record_refusal(attempt, &error);
+            if let Self::Commit(pending) = self {
+                pending.call.record_refusal(&mut pending.commit, &error);
             }
             return Err(error);
         }
         let outcome = match (self, reply) {
             (Self::Snapshot { position, token }, Reply::Array(mut elements)) => {
                 let lsn = elements.next().and_then(|element| element.into_number().ok()).map(Lsn);
-                lsn.filter(|lsn| is_at_position(*lsn, *position, *token)).map(Outcome::Lsn)
+                lsn.filter(|lsn| position.accepts_lsn(*lsn, *token)).map(Outcome::Lsn)
             }
             (Self::Read { lsn, misses, .. }, Reply::Bulk(bytes)) => {
                 let pages = PackedReply::decode(bytes);
@@ -158,7 +155,7 @@ impl Command {
     }
 
     /// Returns the least delay before another attempt, or `None` if `error` must be reported.
-    pub fn plan_retry(&mut self, error: &Error) -> Option<Duration> {
+    pub fn plan_retry(&self, error: &Error) -> Option<Duration> {
         match (self, error) {
             // Retries of a hint would sustain an overload (invariant 14).
             (Self::Read { mode: ReadMode::Prefetch, .. }, _) => None,
@@ -171,8 +168,7 @@ impl Command {
                 Some(Duration::ZERO)
             }
             (Self::Commit(pending), _) => {
-                pending.token = pending.commit.find_unsettled_token(&Err(error.clone()))?;
-                Some(Duration::ZERO)
+                pending.call.must_resend_after(error).then_some(Duration::ZERO)
             }
             _ => None,
         }
@@ -203,14 +199,6 @@ fn put_read_options(output: &mut Vec<u8>, position: Position, timeout_ms: u64) {
     }
     output.put_bulk(b"TIMEOUT");
     output.put_bulk_number(timeout_ms);
-}
-
-fn is_at_position(lsn: Lsn, position: Position, token: Lsn) -> bool {
-    match position {
-        Position::Latest => lsn >= token,
-        Position::Min(min_lsn) => lsn >= min_lsn.max(token),
-        Position::At(expected_lsn) => lsn == expected_lsn,
-    }
 }
 
 fn are_pages_valid(pages: &PackedReply, misses: &[Miss], lsn: Lsn) -> bool {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use porthold_core::Lsn;
-use porthold_protocol::resp::Reply;
+use porthold_protocol::resp::{PackedPosition, Reply};
 
 /// The settings of a [`Reader`](crate::Reader).
 #[derive(Clone)]
@@ -45,6 +45,19 @@ pub enum Position {
     Min(Lsn),
     /// Exactly the given LSN, even if the session has seen a higher one.
     At(Lsn),
+}
+
+impl Position {
+    /// As [`PackedPosition::accepts_lsn`].
+    #[inline]
+    pub(crate) fn accepts_lsn(self, lsn: Lsn, token: Lsn) -> bool {
+        let position = match self {
+            Self::Latest => PackedPosition::Latest,
+            Self::Min(min_lsn) => PackedPosition::Min(min_lsn),
+            Self::At(exact_lsn) => PackedPosition::At(exact_lsn),
+        };
+        position.accepts_lsn(lsn, token)
+    }
 }
 
 /// The database as of one LSN. It holds no resource, and stays readable for the cluster's

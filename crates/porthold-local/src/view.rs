@@ -108,9 +108,9 @@ impl View {
             Position::At(lsn) => (lsn, Lsn(0)),
         };
         let cache = self.find_cache(lsn.max(min_lsn).max(token))?;
-        let is_recent = matches!(position, Position::At(_)) || lsn >= min_lsn.max(token);
         let are_tokens_valid = cache.is_token_valid(token) && cache.is_token_valid(min_lsn);
-        (is_recent && are_tokens_valid && cache.is_readable(lsn)).then_some(lsn)
+        (position.accepts_lsn(lsn, token) && are_tokens_valid && cache.is_readable(lsn))
+            .then_some(lsn)
     }
 
     pub fn contains_page(&self, page: PageId) -> bool {

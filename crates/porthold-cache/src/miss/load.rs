@@ -442,7 +442,11 @@ impl Load {
                 context.has_page_reads.store(false, Relaxed);
                 self.may_read_log = false;
             }
-            // A prefetch does not take a wait for the page service from reads.
+            // A prefetch does not take a wait for the page service from reads. That one log node has
+            // truncated the records says nothing about the read's LSN.
+            Err(Error::TooOld { .. }) if request.priority == Priority::Prefetch => {
+                return Err(Error::Overloaded { retry_after_ms: 100 });
+            }
             Err(error) if request.priority == Priority::Prefetch => return Err(error),
             _ => {
                 context.metrics.add(Counter::FailedLogReads, 1);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
-use porthold_core::{Error, Lsn, Priority, Result};
+use porthold_core::{Error, Lsn, Result};
 use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -112,7 +112,6 @@ impl PendingRead {
         let result = self.poll_misses(context, output, page_lsns);
         if let Poll::Ready(Err(Error::TooOld { horizon, .. })) = result
             && self.cache.context.has_horizon.load(Relaxed)
-            && self.options.priority != Priority::Prefetch
         {
             let cache = self.cache.clone();
             let lsn = self.lsn;

@@ -61,13 +61,8 @@ impl<F: FnMut(usize)> Read<'_, F> {
             Position::At(lsn) if lsn <= token => Lsn(0),
             _ => token,
         };
-        let position = match self.position {
-            Position::Latest => PackedPosition::Latest,
-            Position::Session => PackedPosition::Min(token),
-            Position::At(lsn) => PackedPosition::At(lsn),
-        };
         let read = PackedRead {
-            position,
+            position: self.pack_position(token),
             mode: ReadMode::Ordinary,
             timeout_ms: timeout_ms as u32,
             token: checked_token,
@@ -82,24 +77,29 @@ impl<F: FnMut(usize)> Read<'_, F> {
         Ok(Attempt { node_index, token, response })
     }
 
+    #[inline]
+    fn pack_position(&self, token: Lsn) -> PackedPosition {
+        match self.position {
+            Position::Latest => PackedPosition::Latest,
+            Position::Session => PackedPosition::Min(token),
+            Position::At(lsn) => PackedPosition::At(lsn),
+        }
+    }
+
     /// Checks that `pages` answers an attempt that was sent with `token`.
     pub fn check_pages(&self, pages: &Pages, token: Lsn) -> Result<()> {
-        let lsn = pages.lsn();
-        let lengths = pages.iter().map(|it| it.bytes.len());
-        let defect = match self.position {
-            Position::At(expected_lsn) if lsn != expected_lsn => {
-                format!("a read at lsn={expected_lsn} returned lsn={lsn}")
-            }
-            Position::Session if lsn < token => {
-                format!("a read with token={token} returned lsn={lsn}")
-            }
-            _ if lengths.eq(self.slices.iter().map(|it| it.length)) => return Ok(()),
-            _ => format!(
+        let (lsn, position) = (pages.lsn(), self.pack_position(token));
+        if !position.accepts_lsn(lsn, token) {
+            let text = format!("a read at {position:?} with token={token} returned lsn={lsn}");
+            return Err(Error::Corrupt(text));
+        }
+        if !pages.iter().map(|it| it.bytes.len()).eq(self.slices.iter().map(|it| it.length)) {
+            return Err(Error::Corrupt(format!(
                 "a reply does not match the lengths of the {} requested slices",
                 self.slices.len()
-            ),
-        };
-        Err(Error::Corrupt(defect))
+            )));
+        }
+        Ok(())
     }
 }
 

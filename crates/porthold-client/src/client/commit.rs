@@ -6,6 +6,7 @@ use smallvec::{SmallVec, smallvec};
 use uuid::Uuid;
 
 use super::call::{Route, compute_timeout_ms};
+use super::commit_call::CommitCall;
 use super::query::{count_token_words, put_token};
 use super::state::{Response, Shared};
 use super::{Client, Session, compute_deadline};
@@ -26,18 +27,9 @@ pub struct Commit {
     operation_count: usize,
     word_count: usize,
     /// The distinct `SESSION` tokens of the attempts that may have committed. 0 stands for none.
-    open_tokens: SmallVec<[Lsn; 2]>,
+    pub(super) open_tokens: SmallVec<[Lsn; 2]>,
     /// The attempts that were started. Unless it is 0, the next one is a resend.
-    attempt_count: u64,
-}
-
-/// One attempt of a [`Commit`], from [`Commit::start_attempt`].
-#[doc(hidden)]
-#[derive(Clone, Copy, Debug)]
-pub struct CommitAttempt {
-    token: Lsn,
-    /// Whether an earlier attempt with `token` may have committed.
-    was_open: bool,
+    pub(super) attempt_count: u64,
 }
 
 impl Default for Commit {
@@ -139,7 +131,7 @@ impl Commit {
     }
 }
 
-/// The rules of attempts, with no I/O. `porthold-local` follows them too.
+/// What `porthold-local` needs too.
 #[doc(hidden)]
 impl Commit {
     /// Returns the size of the request, or [`Error::Invalid`] if a port would not take it.
@@ -155,33 +147,14 @@ impl Commit {
         Ok(request_bytes)
     }
 
-    /// Records that an attempt with the `SESSION` value `token` is about to be sent.
-    pub fn start_attempt(&mut self, token: Lsn) -> CommitAttempt {
-        let was_open = self.open_tokens.contains(&token);
-        if !was_open {
-            self.open_tokens.push(token);
-        }
-        self.attempt_count += 1;
-        CommitAttempt { token, was_open }
-    }
-
-    /// Returns a number that each [`Self::start_attempt`] raises.
+    /// Returns a number that each attempt raises.
     pub fn count_attempts(&self) -> u64 {
         self.attempt_count
     }
 
-    /// Records that a node has answered `attempt` with `error`.
-    pub fn record_refusal(&mut self, attempt: CommitAttempt, error: &Error) {
-        // `TooOld` names a lost LSN, which every attempt with the same token has.
-        let settles_token = !attempt.was_open || matches!(error, Error::TooOld { .. });
-        if settles_token && !matches!(error, Error::Unknown(_)) {
-            self.open_tokens.retain(|open_token| *open_token != attempt.token);
-        }
-    }
-
-    /// Returns the token of an open attempt that must be resent before `result` may be reported.
-    pub fn find_unsettled_token(&self, result: &Result<Lsn>) -> Option<Lsn> {
-        self.open_tokens.first().copied().filter(|_| matches!(result, Err(Error::TooOld { .. })))
+    /// Returns whether `other` has the same id and operations.
+    pub fn has_same_request(&self, other: &Self) -> bool {
+        self.id == other.id && self.encoded_operations == other.encoded_operations
     }
 
     /// Returns the outcome of all attempts, given the `result` of the last one.
@@ -219,6 +192,7 @@ impl Commit {
     /// Sends attempts until one gets an LSN, or no further one may be sent.
     async fn send_attempts(
         &mut self,
+        call: &mut CommitCall,
         shared: &Shared,
         session: &Session,
         deadline: Deadline,
@@ -235,9 +209,8 @@ impl Commit {
                 (shared.reserve_node(Route::Primary, request_bytes, deadline).await?, None)
             };
             let (node_index, timeout_ms) = (reservation.node_index, compute_timeout_ms(deadline)?);
-            let token = session.get_token();
             // Recorded before the wait, in which this future may be dropped.
-            let attempt = self.start_attempt(token);
+            let token = call.start_attempt(self, session.get_token());
             let word_count = self.count_words(token);
             let response = reservation.send_command(deadline, word_count, |output| {
                 self.encode_command(output, token, timeout_ms)
@@ -250,11 +223,14 @@ impl Commit {
                 Response::Integer(lsn) => return Ok(Lsn(lsn)),
                 Response::Lost(error) => error,
                 Response::Refused(error) => {
-                    self.record_refusal(attempt, &error);
+                    call.record_refusal(self, &error);
                     error
                 }
                 _ => Error::Unknown("the reply to a commit is not an LSN".into()),
             };
+            if call.must_resend_after(&error) {
+                continue;
+            }
             follow_primary(shared, node_index, &error);
             failure_count += 1;
             if !shared.wait_to_retry(&error, failure_count, deadline).await {
@@ -315,15 +291,8 @@ impl Client {
         commit: &mut Commit,
         deadline: Deadline,
     ) -> Result<Lsn> {
-        let mut result = commit.send_attempts(&self.shared, session, deadline).await;
-        if let Ok(lsn) | Err(Error::Conflict { lsn, .. }) = result {
-            session.advance_token(lsn);
-        }
-        // An open attempt with another token must be settled. The lost token stays, so that queries fail.
-        while let Some(token) = commit.find_unsettled_token(&result) {
-            let earlier_session = Session::from_token(token);
-            result = Box::pin(commit.send_attempts(&self.shared, &earlier_session, deadline)).await;
-        }
-        commit.resolve_outcome(result)
+        let mut call = CommitCall::default();
+        let result = commit.send_attempts(&mut call, &self.shared, session, deadline).await;
+        call.finish(commit, session, result)
     }
 }

@@ -9,6 +9,7 @@ mod attempt;
 mod backoff;
 mod call;
 mod commit;
+mod commit_call;
 mod commit_window;
 mod discovery;
 mod forwarding;
@@ -33,7 +34,8 @@ use porthold_core::{DatabaseIdentity, Result, compute_deadline};
 use porthold_net::Credentials;
 use tokio_util::sync::DropGuard;
 
-pub use commit::{Commit, CommitAttempt};
+pub use commit::Commit;
+pub use commit_call::CommitCall;
 pub use forwarding::ForwardedReply;
 pub use query::{PageSlice, Pages, Query, Session, Slice};
 use state::Shared;

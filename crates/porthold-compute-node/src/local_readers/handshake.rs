@@ -118,7 +118,7 @@ async fn admit_reader(
     permit.establish(PeerKind::Client).map_err(|full| Error::Unavailable(full.to_string()))
 }
 
-/// Returns whether `position` provably belongs to the history of `log` (invariant 12).
+/// Returns whether `position` belongs to the history of `log` (invariant 12).
 async fn is_in_history(
     position: LogPosition,
     log: &dyn LogService,
@@ -135,7 +135,13 @@ async fn is_in_history(
         let result = timeout_at(deadline, log.extend_lineage(position.lsn)).await;
         result.map_err(|_| Error::from_no_reply("log", position.lsn, None))??;
     }
-    Ok(log.get_lineage().contains(position))
+    let lineage = log.get_lineage();
+    if lineage.locate(position.lsn).is_some() {
+        return Ok(lineage.contains(position));
+    }
+    // The log has forgotten that epoch, so nothing that the reader saw is readable. A restore that lost it
+    // has left a gap there (invariant 15).
+    Ok(lineage.gaps().check_restored(position.lsn).is_ok())
 }
 
 /// Never blocks: the socket's buffer holds at most the challenge.

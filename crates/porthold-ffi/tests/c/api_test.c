@@ -201,6 +201,7 @@ static void test_each_operation_and_a_resent_id(porthold_reader *reader) {
         CHECK_OK(porthold_discard_pages(commit, 4, 1));
         CHECK_OK(porthold_send_commit(reader, NULL, commit, &lsns[attempt]));
         CHECK_INVALID(porthold_add_int64(commit, 3, 0, 1), "has been sent");
+        CHECK(porthold_send_commit(reader, NULL, commit, NULL) == PORTHOLD_UNKNOWN);
         porthold_free_commit(commit);
     }
     CHECK(lsns[0] == lsns[1]);

@@ -22,6 +22,19 @@ pub enum PackedPosition {
     At(Lsn),
 }
 
+impl PackedPosition {
+    /// Returns whether a snapshot at `lsn` may serve this position, for a session that has seen `token`.
+    /// Every client checks each snapshot with it, from a reply or from shared memory (promise P3).
+    #[inline]
+    pub fn accepts_lsn(self, lsn: Lsn, token: Lsn) -> bool {
+        match self {
+            Self::Latest => lsn >= token,
+            Self::Min(min_lsn) => lsn >= min_lsn.max(token),
+            Self::At(exact_lsn) => lsn == exact_lsn,
+        }
+    }
+}
+
 /// How a read treats its misses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ReadMode {
