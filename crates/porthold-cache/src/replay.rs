@@ -183,26 +183,22 @@ impl CacheWriter {
     ///
     /// # Panics
     ///
-    /// With nothing changed, if `lsn` is below an applied change, or after 2^28 skips.
+    /// With nothing changed, if it would skip to an LSN below an applied change, or after 2^28 skips.
     pub fn skip_to(&mut self, lsn: Lsn) {
         if lsn <= self.cache.visible_lsn() && !self.has_diverged {
             return;
         }
         let visible_lsn = self.cache.visible_lsn();
-        if self.has_diverged {
-            // Open snapshots have read the lost history, and `visible_lsn` may be inside a
-            // transaction of the new one.
-            self.cache
-                .0
-                .context
-                .frames
-                .control
-                .horizon
-                .set(self.cache.horizon().0.max(visible_lsn.0 + 1));
-        }
         let lsn = lsn.max(visible_lsn);
         let mut state = self.cache.0.state.lock();
         assert!(lsn >= state.replayed_lsn, "skip_to lsn={lsn} is below an applied change");
+        if self.has_diverged {
+            // Open snapshots have read the lost history, and `visible_lsn` may be inside a
+            // transaction of the new one.
+            state.history_start_lsn = Lsn(visible_lsn.0 + 1);
+            let horizon = self.cache.horizon().max(state.history_start_lsn);
+            self.cache.0.context.frames.control.horizon.set(horizon.0);
+        }
         state.pool.begin_generation(self.cache.visible_lsn());
         let old_history = state.history.skip_to(lsn);
         let mut abandoned_waiters = Vec::new();

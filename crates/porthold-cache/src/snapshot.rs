@@ -51,14 +51,15 @@ impl<'a> Snapshot<'a> {
         // Loaded once, because the compiler would load it again after each fence.
         let frames = &*self.cache.context.frames;
         if !self.is_inside_page(offset, output.len())
-            || self.lsn.0 < frames.control.horizon.get()
             || self.cache.context.divergence.get_error().is_some()
         {
             return None;
         }
         self.cache.sample.record_read(page);
         let record_lsn = frames.get_reader().read(page, self.lsn, offset, output)?;
-        Some(frames.control.resolve_page_lsn(record_lsn, self.lsn))
+        // After the copy, since replacing the history raises the horizon before any frame changes.
+        let is_retained = self.lsn.0 >= frames.control.horizon.get();
+        is_retained.then(|| frames.control.resolve_page_lsn(record_lsn, self.lsn))
     }
 
     /// Fills `output` with the bytes of `page` from `offset`, without locking, allocating or waiting.
@@ -237,6 +238,8 @@ impl<'a> Snapshot<'a> {
                 output_offset += slice.length;
             }
         }
+        // As in `read_resident`.
+        context.check_horizon(self.lsn)?;
         context.metrics.add(Counter::Reads, slices.len());
         if misses.is_empty() {
             return Ok(None);
@@ -325,12 +328,18 @@ impl<'a> Snapshot<'a> {
     /// Returns a zero-copy view of `page` if the snapshot's version is the newest and is resident.
     #[inline]
     pub fn try_read_page(self, page: PageId) -> Option<PageGuard<'a>> {
-        self.cache.context.check_horizon(self.lsn).ok()?;
         self.cache.sample.record_read(page);
-        let mut guard = self.cache.context.frames.acquire_guard(page, self.lsn)?;
+        let mut guard = self.acquire_guard(page)?;
         guard.page_lsn = self.resolve_page_lsn(guard.page_lsn);
         self.cache.context.metrics.add(Counter::Reads, 1);
         Some(guard)
+    }
+
+    /// Checks the horizon last, as [`Self::read_resident`] does.
+    #[inline]
+    fn acquire_guard(self, page: PageId) -> Option<PageGuard<'a>> {
+        let guard = self.cache.context.frames.acquire_guard(page, self.lsn)?;
+        self.cache.context.check_horizon(self.lsn).is_ok().then_some(guard)
     }
 
     /// Returns a view of `page`. An older version than the newest takes a frame of its own.
@@ -345,7 +354,7 @@ impl<'a> Snapshot<'a> {
         let mut image = vec![0; self.cache.context.frames.page_size()];
         let page_lsn = self.read(page, 0, &mut image, options).await?;
         let frames = &self.cache.context.frames;
-        let mut guard = frames.acquire_guard(page, self.lsn);
+        let mut guard = self.acquire_guard(page);
         if guard.is_none() {
             guard = self.cache.state.lock().pool.copy_into_guard(frames, page_lsn, &image);
         }

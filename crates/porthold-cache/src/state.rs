@@ -20,6 +20,8 @@ pub(crate) struct CacheState {
     pub(crate) fragments: FragmentPolicy,
     /// The LSN of the last change that replay applied, or of the last skip if that is higher.
     pub(crate) replayed_lsn: Lsn,
+    /// The lowest LSN of the current history. A snapshot below it has read one that was replaced.
+    pub(crate) history_start_lsn: Lsn,
     /// Identifies the catch-up work that belongs to the latest skip.
     pub(crate) skip_count: u64,
 }
@@ -64,6 +66,7 @@ impl CacheState {
                 config.capacity_bytes / config.page_size as u64,
             ),
             replayed_lsn: Lsn(0),
+            history_start_lsn: Lsn(0),
             skip_count: 0,
         }
     }

@@ -243,6 +243,10 @@ impl PendingRead {
         }
         let is_queued = self.started_count == 0 && has_queue(context, &self.misses, options);
         let state = &mut *self.cache.state.lock();
+        // The read's other slices are of the history that was replaced (invariant 12).
+        if lsn < state.history_start_lsn {
+            return Err(Error::TooOld { lsn, horizon: context.get_horizon() });
+        }
         state.loads.prefetch_counters();
         self.cache.addresses.history.update_usage(&state.history);
         if self.started_count == 0 {

@@ -161,6 +161,25 @@ async fn fetch_that_began_in_a_lost_history_is_not_cached() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn miss_that_joined_a_fetch_of_a_lost_history_is_not_retried() {
+    let fixture = Fixture::new(CacheConfig { readahead: false, ..create_config(64) });
+    fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), 1)]));
+    let lsn = fixture.write_value(3, 1);
+    let replies = &fixture.pages.gates().replies;
+    replies.hold_all();
+    let replace_history = async {
+        let reply = replies.wait_for_held().await;
+        fixture.writer.lock().set_lineage(create_lineage(&[(Lsn(0), 2)]));
+        fixture.writer.lock().skip_to(lsn);
+        replies.open();
+        reply.release();
+    };
+    let (_, joined_result, ()) = tokio::join!(biased; fixture.read_value(3, lsn), fixture.read_value(3, lsn), replace_history);
+    assert!(matches!(joined_result, Err(Error::TooOld { .. })), "{joined_result:?}");
+    assert_eq!(fixture.get_fetch_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_cache_does_not_save_its_pages_under_another_history() {
     let mut services = Services::create_warm().await;
     let fixture = services.start(1);
