@@ -15,7 +15,7 @@ a pending commit has written waits, in `session/durable_reads.rs`.
 | Which reads wait? | Those that overlap a pending patch | Comparing bytes: an acknowledged change and its lost reversal cancel out, and the read then shows the lost one |
 | Every commit changes the header's change counter | SQLite gets the snapshot's value, and the difference is added to what it writes | A wait, which ends all sharing. Leaving the difference out, which lets the counter go backwards |
 | The page count and the freelist | They are content, and wait | |
-| Scripts through a node | No wait if the bytecode check of the queue passes, the schema is the checked one, and there is no hook or trace callback | "The connection has no functions", which Django and SQLAlchemy never meet. Always waiting, which gives one script for each round trip |
+| Scripts through a node | No wait if the bytecode check of the queue passes, the schema is the checked one, and there is no hook, trace callback or progress handler | "The connection has no functions", which Django and SQLAlchemy never meet. Always waiting, which gives one script for each round trip |
 
 One-row updates a second, from 16 Python processes through the primary's node, on 4 cores at a load average of 47:
 

@@ -1,4 +1,4 @@
-"""A script shows a commit that is then lost, to a function, a trace callback or `last_insert_rowid`.
+"""A script shows a commit that is then lost, to a callback or in the connection's counters.
 
 A script that the application cannot observe must pass the write lock on without a wait.
 
@@ -17,6 +17,9 @@ SCHEMA = f"""CREATE TABLE payments (id INTEGER PRIMARY KEY, amount);
     CREATE TABLE refunds (id INTEGER PRIMARY KEY, amount);
     CREATE TRIGGER audit AFTER UPDATE ON {TABLE} BEGIN SELECT 'updated'; END"""
 LOST_COMMIT = "INSERT INTO payments VALUES (7, 25)"
+# It runs only if the table has a row.
+LONG_QUERY = """WITH RECURSIVE ids(id) AS (SELECT amount UNION ALL SELECT id + 1 FROM ids LIMIT 100000)
+    SELECT id FROM ids WHERE id < 0"""
 
 
 def run_script(connection: sqlite3.Connection, script: str) -> None:
@@ -39,24 +42,32 @@ def list_trigger_events(nodes: Cluster, connection: sqlite3.Connection) -> list:
     return [event for event in events if event.startswith("-- UPDATE")][1:]
 
 
-def list_rowids(nodes: Cluster, connection: sqlite3.Connection) -> list:
+def list_progress_counts(nodes: Cluster, connection: sqlite3.Connection) -> list:
+    calls = []
+    connection.set_progress_handler(lambda: calls.append(None), 1000)
+    run_script(connection, f"UPDATE {TABLE} SET amount = ({LONG_QUERY})")
+    return [len(calls)] if len(calls) > 100 else []
+
+
+def list_counters(nodes: Cluster, connection: sqlite3.Connection) -> list:
     def get_pending_bytes() -> float:
         return nodes.get_metrics("primary").get("commit_bytes_in_flight", 0)
 
     assert wait_until(get_pending_bytes, 30) is not None, "the first commit was not submitted"
     first_bytes = get_pending_bytes()
     with ThreadPoolExecutor() as pool:
-        call = pool.submit(run_script, connection, f"INSERT INTO {TABLE} VALUES (NULL, 1)")
+        call = pool.submit(run_script, connection, f"INSERT INTO {TABLE} SELECT NULL, 1 FROM {TABLE} UNION ALL SELECT NULL, 1")
         wait_s = wait_until(lambda: get_pending_bytes() > first_bytes, 30)
         assert wait_s is not None, "the script waited under the write lock"
         call.result()
-    rowids = connection.execute("SELECT last_insert_rowid()").fetchone()
-    return [rowid for rowid in rowids if rowid > 1]
+    sql = "SELECT last_insert_rowid(), changes(), total_changes()"
+    return [counter for counter in connection.execute(sql).fetchone() if counter > 1]
 
 
 def main() -> int:
     shown = {}
-    for list_values in [list_function_arguments, list_trigger_events, list_rowids]:
+    cases = [list_function_arguments, list_trigger_events, list_progress_counts, list_counters]
+    for list_values in cases:
         with Cluster("--replicas", 1).create() as nodes:
             first, second = connect_writers(nodes, SCHEMA)
             with lose_commit(nodes, first, LOST_COMMIT):

@@ -10,6 +10,7 @@ use porthold_core::Lsn;
 use rusqlite::ErrorCode;
 use rusqlite::ffi::{SQLITE_ERROR, sqlite3_value};
 
+use super::observable_state::{ObservableLayout, WriteResults};
 use crate::Result;
 use crate::error::VfsResult;
 use crate::ffi::connection::{RawConnection, create_sql_error};
@@ -38,7 +39,11 @@ pub(super) fn execute_directly(
     // SAFETY: the file is the call's database, of which no method is running.
     unsafe { prefetch_script(call.connection.get_file(call.schema), text, arguments) };
     let mut script = Script::new(call.connection, text, arguments);
-    let last_rowid = call.connection.get_last_rowid();
+    let write_results = match verified_version {
+        Some(_) => save_write_results(call.connection)?,
+        None => None,
+    };
+    let verified_version = verified_version.filter(|_| write_results.is_some());
     let result = run_transaction(call, &mut script, verified_version);
     roll_back_transaction(call, script.abort_statement.take());
     let token = call.with_file(|file| {
@@ -50,8 +55,17 @@ pub(super) fn execute_directly(
         token
     });
     let result = token.map_err(Into::into).and_then(|token| result.map(|()| token));
-    // The rowid may follow that of a lost commit.
-    result.inspect_err(|_| call.connection.set_last_rowid(last_rowid))
+    // They may count the rows of a lost commit.
+    if let (Err(_), Some(write_results)) = (&result, write_results) {
+        write_results.restore();
+    }
+    result
+}
+
+/// Returns `None` if the results cannot be restored, or a progress handler could observe the script.
+fn save_write_results(connection: RawConnection) -> Result<Option<WriteResults>> {
+    let layout = ObservableLayout::get()?.filter(|layout| !layout.has_progress_handler(connection));
+    Ok(layout.map(|layout| layout.save_write_results(connection)))
 }
 
 /// The statements of a script that have not run.

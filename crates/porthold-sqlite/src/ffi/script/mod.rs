@@ -11,6 +11,7 @@
 
 mod cancellation;
 mod direct;
+mod observable_state;
 mod program;
 mod shared_queue;
 mod verified;
