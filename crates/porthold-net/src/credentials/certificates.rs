@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use porthold_core::Error;
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
@@ -40,7 +41,7 @@ impl Certificates {
     pub(super) fn verify_chain(&self, roots: Arc<RootCertStore>, host: &str) -> ParseResult<()> {
         let verifier =
             WebPkiServerVerifier::builder_with_provider(roots, build_provider()).build()?;
-        let name = ServerName::try_from(host)?;
+        let name = parse_server_name(host)?;
         match verifier.verify_server_cert(&self.0[0], &self.0[1..], &name, &[], UnixTime::now()) {
             Ok(_) => Ok(()),
             Err(error) => Err(format!(
@@ -58,6 +59,18 @@ impl Certificates {
         config.enable_secret_extraction = true;
         Ok(Arc::new(config))
     }
+}
+
+/// Accepts any case, the final dot of an absolute name, and the brackets of an IPv6 address.
+pub(super) fn parse_server_name(host: &str) -> Result<ServerName<'static>, Error> {
+    let address = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
+    let name = address.or(host.strip_suffix('.')).unwrap_or(host);
+    ServerName::try_from(name.to_ascii_lowercase()).map_err(|_| {
+        Error::Invalid(format!(
+            "host={host:?} cannot be in a certificate: use a DNS name, or an IP address in its \
+             standard form"
+        ))
+    })
 }
 
 pub(super) fn build_connector(roots: Arc<RootCertStore>) -> ParseResult<Arc<ClientConfig>> {

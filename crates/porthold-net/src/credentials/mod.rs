@@ -5,6 +5,7 @@ mod secrets;
 mod store;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::fmt;
 use std::io;
@@ -17,11 +18,11 @@ use porthold_config::{ClusterConfig, NodeConfig, split_address};
 use porthold_core::metrics::{Registry, Series};
 use porthold_core::{Error, Result};
 use rustls::ServerConfig;
-use rustls::pki_types::ServerName;
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 
+use self::certificates::parse_server_name;
 use self::secrets::{Location, Secrets};
 pub use self::store::RELOAD_INTERVAL;
 use self::store::SecretStore;
@@ -146,6 +147,15 @@ impl Credentials {
         let directory = std::path::absolute(directory).unwrap_or_else(|_| directory.into());
         let store = SecretStore::open(Location { directory, uses_tls, node_hosts })?;
         Ok(Self { store: Some(store.into()), dialer: Dialer::default() })
+    }
+
+    /// Returns `host` as a certificate must name it.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Invalid`] if TLS clients cannot verify it.
+    pub fn normalize_host(host: &str) -> Result<String> {
+        Ok(parse_server_name(host)?.to_str().into_owned())
     }
 
     /// Returns `read` of the current secrets, or `None` without credentials.
@@ -278,7 +288,7 @@ impl Credentials {
                 return Ok(Stream::Plain(socket));
             };
             let host = split_address(address).map_or(address, |(host, _)| host);
-            let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+            let name = parse_server_name(host).map_err(io::Error::other)?;
             let session = connect_tls(connector, name, &mut socket).await?;
             Ok(Stream::Tls(TlsStream { socket, session }))
         };

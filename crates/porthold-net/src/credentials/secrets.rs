@@ -10,9 +10,8 @@ use porthold_core::{Error, Result};
 use rustls::{ClientConfig, ServerConfig};
 
 use super::certificates::{Certificates, ParseResult, build_connector};
+use super::tokens::{parse_accepted_tokens, parse_token_file};
 use super::{Access, Credentials};
-
-const MIN_TOKEN_BYTES: usize = 16;
 
 /// Where a process finds its credentials, and which of them it needs.
 pub(super) struct Location {
@@ -99,9 +98,7 @@ impl Location {
         ] {
             let is_last_option = access == Access::ReadOnly && tokens.is_empty();
             if self.node_hosts.is_some() || is_last_option || files.contains_key(name) {
-                let token =
-                    self.parse_file(files, name, |bytes| parse_token(decode_text(bytes)?))?;
-                tokens.push((access, token));
+                tokens.push((access, self.parse_file(files, name, parse_token_file)?));
             }
         }
         let name = Credentials::ACCEPTED_TOKENS_FILE;
@@ -115,6 +112,21 @@ impl Location {
             return Err(describe_file_error(&self.directory, "the two tokens are equal"));
         }
         Ok(tokens)
+    }
+
+    /// Refuses a new token that is the start of one in `previous`. An operator's token has no
+    /// known length, so only this shows that its file is truncated.
+    pub(super) fn check_truncation(&self, previous: &Secrets, current: &Secrets) -> Result<()> {
+        for (_, token) in &current.tokens {
+            let is_continuation =
+                |(_, other): &(Access, String)| other != token && other.starts_with(token);
+            let is_new = previous.tokens.iter().all(|(_, other)| other != token);
+            if is_new && previous.tokens.iter().any(is_continuation) {
+                let text = format!("a token is truncated to length={}", token.len());
+                return Err(describe_file_error(&self.directory, text));
+            }
+        }
+        Ok(())
     }
 
     fn parse_file<T>(
@@ -135,27 +147,4 @@ fn describe_file_error(path: &Path, error: impl fmt::Display) -> Error {
         "cannot load {}: {error}; `porthold credentials` creates a cluster's credentials",
         path.display()
     ))
-}
-
-fn decode_text(bytes: &[u8]) -> ParseResult<&str> {
-    Ok(str::from_utf8(bytes)?.trim_start_matches('\u{feff}').trim())
-}
-
-fn parse_token(token: &str) -> ParseResult<String> {
-    if token.len() < MIN_TOKEN_BYTES || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-        return Err(
-            format!("a token is at least {MIN_TOKEN_BYTES} printable ASCII characters").into()
-        );
-    }
-    Ok(token.to_owned())
-}
-
-fn parse_accepted_tokens(bytes: &[u8]) -> ParseResult<Vec<(Access, String)>> {
-    let lines = decode_text(bytes)?.lines().map(str::trim).filter(|line| !line.is_empty());
-    let parse_line = |line: &str| match line.split_once(' ') {
-        Some(("read-write", token)) => Ok((Access::ReadWrite, parse_token(token)?)),
-        Some(("read-only", token)) => Ok((Access::ReadOnly, parse_token(token)?)),
-        _ => Err("each line must be `read-write TOKEN` or `read-only TOKEN`".into()),
-    };
-    lines.map(parse_line).collect()
 }

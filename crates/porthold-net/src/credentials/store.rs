@@ -14,8 +14,8 @@ use super::secrets::{Files, Location, Secrets};
 
 /// How long a process may use files that have been replaced.
 pub const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// A node uses changed files once they have stayed the same for this long. A copy first truncates
-/// `accepted.tokens`, which is valid when empty, and would revoke tokens that are in use.
+/// A node uses changed files once they have stayed the same for this long. A part of a handwritten
+/// `accepted.tokens`, or of `ca.crt`, is valid, and would revoke secrets that are in use.
 const SETTLE_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) struct SecretStore {
@@ -56,7 +56,9 @@ impl SecretStore {
         let (started_at_ms, directory) = (self.read_clock_ms(), self.location.directory.display());
         let result = self.read_settled_files().and_then(|files| {
             if files != self.current.load().files {
-                self.current.store(self.location.parse_files(files)?.into());
+                let secrets = self.location.parse_files(files)?;
+                self.location.check_truncation(&self.current.load(), &secrets)?;
+                self.current.store(secrets.into());
                 tracing::info!(%directory, "loaded new credentials");
             }
             Ok(())

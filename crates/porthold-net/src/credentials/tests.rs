@@ -121,12 +121,13 @@ fn accepts_further_tokens_and_keeps_its_secrets_while_the_files_are_invalid() {
         .unwrap();
     assert_eq!(list_access(), [Some(Access::ReadWrite); 2]);
     assert_eq!(node.get_token().unwrap(), OLD_TOKEN);
-    for text in [NEW_TOKEN, "read-write short", &format!("read-only {OLD_TOKEN}")] {
+    let truncated = format!("read-write {}", &NEW_TOKEN[..NEW_TOKEN.len() - 1]);
+    for text in [NEW_TOKEN, "read-write short", &format!("read-only {OLD_TOKEN}"), "", &truncated] {
         write_and_reload(Credentials::ACCEPTED_TOKENS_FILE, text).unwrap_err();
         assert_eq!(list_access(), [Some(Access::ReadWrite); 2]);
         assert_eq!(gather_metrics(&node)["credentials_are_invalid"], 1.0);
     }
-    directory.write_file(Credentials::ACCEPTED_TOKENS_FILE, "");
+    directory.write_file(Credentials::ACCEPTED_TOKENS_FILE, "\n");
     write_and_reload(Credentials::READ_WRITE_TOKEN_FILE, NEW_TOKEN).unwrap();
     assert_eq!(list_access(), [None, Some(Access::ReadWrite)]);
     assert_eq!(gather_metrics(&node)["credentials_are_invalid"], 0.0);

@@ -54,13 +54,12 @@ pub async fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
         ))
     })?;
     let addresses = config.nodes.iter().flat_map(|node| [&node.address, &node.admin_address]);
-    let mut hosts: BTreeSet<_> =
-        addresses.filter_map(|address| Some(split_address(address)?.0.to_owned())).collect();
-    hosts.extend(arguments.hosts.iter().cloned().chain(["localhost".into(), "127.0.0.1".into()]));
-    let hosts = Vec::from_iter(hosts);
+    let node_hosts = addresses.filter_map(|address| Some(split_address(address)?.0));
+    let added_hosts = arguments.hosts.iter().map(String::as_str).chain(["localhost", "127.0.0.1"]);
+    let hosts = normalize_hosts(node_hosts.chain(added_hosts))?;
     remove_temporary_files(&directory)?;
     if let Some(step) = arguments.rotate {
-        return rotate_credentials(step, &arguments, &directory, hosts).await;
+        return rotate_credentials(step, &arguments, &directory, &hosts).await;
     }
 
     if directory.join(PENDING_FILE).exists() {
@@ -97,12 +96,22 @@ pub async fn run_credentials(arguments: CredentialsArguments) -> Result<()> {
             print_line(format_args!("Kept  {}", path.display()));
         }
     }
-    print_line(format_args!("The certificate is for {}.", hosts.join(", ")));
+    print_line(format_args!("The certificate is for {}.", Vec::from_iter(hosts).join(", ")));
     print_line(format_args!(
         "Nodes need every file but {AUTHORITY_KEY_FILE}. A client needs {} and one token.",
         Credentials::AUTHORITY_FILE
     ));
     Ok(())
+}
+
+/// Returns `hosts` as a certificate names them. One may start with a wildcard label.
+fn normalize_hosts<'a>(hosts: impl Iterator<Item = &'a str>) -> Result<BTreeSet<String>> {
+    let normalize_host = |host: &str| {
+        let (wildcard, name) = host.strip_prefix("*.").map_or(("", host), |name| ("*.", name));
+        let name = Credentials::normalize_host(name).map_err(|error| refuse(error.to_string()))?;
+        Ok(format!("{wildcard}{name}"))
+    };
+    hosts.map(str::trim).map(normalize_host).collect()
 }
 
 /// Removes the temporary files of an interrupted `write_file`. One can hold the authority's key, which a
@@ -124,7 +133,7 @@ fn remove_temporary_files(directory: &Path) -> Result<()> {
 
 /// `rand::random` is a cryptographic generator, seeded by the operating system.
 fn generate_token() -> String {
-    format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>())
+    Credentials::format_token(rand::random())
 }
 
 /// P-256 signs and verifies many times faster than the library's default, P-384.
@@ -150,11 +159,11 @@ fn create_authority(config: &ClusterConfig, key: KeyPair) -> Result<Authority> {
 }
 
 fn issue_certificate(
-    hosts: &[String],
+    hosts: &BTreeSet<String>,
     key: &KeyPair,
     authority: &Authority,
 ) -> Result<Certificate> {
-    let mut parameters = CertificateParams::new(hosts)?;
+    let mut parameters = CertificateParams::new(Vec::from_iter(hosts.iter().cloned()))?;
     parameters.distinguished_name.push(DnType::CommonName, "Porthold node");
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     parameters.use_authority_key_identifier_extension = true;

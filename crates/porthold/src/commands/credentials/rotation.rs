@@ -13,11 +13,14 @@ use clap::ValueEnum;
 use porthold_cluster::{Cluster, write_file};
 use porthold_config::ClusterConfig;
 use porthold_net::Credentials;
+use rcgen::KeyPair;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use x509_parser::extensions::GeneralName;
 
 use super::{
     AUTHORITY_KEY_FILE, CredentialsArguments, create_authority, generate_key, generate_token,
-    issue_certificate,
+    issue_certificate, load_or_generate_key, normalize_hosts, verify_issuer,
 };
 use crate::commands::output::print_line;
 use crate::process::refuse;
@@ -29,6 +32,7 @@ const TOKEN_FILES: [(&str, &str); 2] = [
 ];
 /// Holds the new secrets during a rotation. Like `ca.key`, it stays on the operator's machine.
 pub const PENDING_FILE: &str = "rotation.key";
+const OTHER_ISSUER_TEXT: &str = "node.crt is not from the authority of a ca.key in this directory";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum RotationStep {
@@ -54,6 +58,8 @@ struct NewAuthority {
     key: String,
     node_certificate: String,
     node_key: String,
+    /// What `node_certificate` replaces. A file of release 0.5.0 lacks it.
+    old_node_certificate: Option<String>,
 }
 
 struct Directory<'a>(&'a Path);
@@ -62,19 +68,40 @@ pub async fn rotate_credentials(
     step: RotationStep,
     arguments: &CredentialsArguments,
     path: &Path,
-    hosts: Vec<String>,
+    hosts: &BTreeSet<String>,
 ) -> Result<()> {
     let (cluster, directory) = (Cluster::attach(&arguments.cluster)?, Directory(path));
-    if !path.join(PENDING_FILE).exists() {
-        if step != RotationStep::Prepare {
-            return Err(refuse("no rotation is in progress; start with --rotate prepare"));
-        }
-        let secrets = directory.generate_secrets(&cluster.config(), hosts)?;
-        directory.write_text(PENDING_FILE, &serde_json::to_string(&secrets)?)?;
-    }
-    let secrets: NewSecrets = serde_json::from_str(&directory.read_text(PENDING_FILE)?)
-        .with_context(|| format!("cannot parse {PENDING_FILE}"))?;
+    let mut secrets = if path.join(PENDING_FILE).exists() {
+        serde_json::from_str(&directory.read_text(PENDING_FILE)?)
+            .with_context(|| format!("cannot parse {PENDING_FILE}"))?
+    } else if step == RotationStep::Prepare {
+        directory.generate_secrets(&cluster.config())?
+    } else {
+        return Err(refuse("no rotation is in progress; start with --rotate prepare"));
+    };
+    secrets.authority.take_if(|authority| directory.has_other_certificate(authority));
     let (has_started_switch, has_switched) = directory.check_switch(&secrets);
+    match &mut secrets.authority {
+        Some(authority) => {
+            let missing_hosts = authority.list_missing_hosts(hosts)?;
+            if !missing_hosts.is_empty() && !has_started_switch {
+                authority.add_hosts(&cluster.config(), missing_hosts)?;
+            } else if !missing_hosts.is_empty() && !arguments.hosts.is_empty() {
+                return Err(refuse(format!(
+                    "the rotation has switched, and its certificate lacks hosts={missing_hosts:?}; \
+                     complete it without --hosts, and then run `porthold credentials --hosts`"
+                )));
+            }
+        }
+        None if !arguments.hosts.is_empty() => {
+            return Err(refuse(format!(
+                "hosts={:?} cannot be added: {OTHER_ISSUER_TEXT}",
+                arguments.hosts
+            )));
+        }
+        None => {}
+    }
+    directory.write_text(PENDING_FILE, &serde_json::to_string(&secrets)?)?;
     match step {
         RotationStep::Prepare if has_started_switch => {
             return Err(refuse("the rotation has switched; continue with --rotate finish"));
@@ -90,14 +117,15 @@ pub async fn rotate_credentials(
         }
         RotationStep::Finish if !has_switched => return Err(refuse("run --rotate switch first")),
         RotationStep::Finish => {
-            check_nodes(&cluster, arguments.force).await?;
+            // An interrupted run has checked the nodes, and then emptied this file.
+            if !directory.has_text(Credentials::ACCEPTED_TOKENS_FILE, "") {
+                check_nodes(&cluster, arguments.force).await?;
+            }
             directory.remove_old_secrets(&secrets)?;
         }
     }
     if secrets.authority.is_none() {
-        print_line(format_args!(
-            "There is no {AUTHORITY_KEY_FILE}, so only the tokens are replaced."
-        ));
+        print_line(format_args!("Only the tokens are replaced: {OTHER_ISSUER_TEXT}."));
     }
     print_line(match step {
         RotationStep::Prepare => {
@@ -146,44 +174,47 @@ impl Directory<'_> {
         self.read_text(name).is_ok_and(|actual| actual == text.trim())
     }
 
-    fn generate_secrets(&self, config: &ClusterConfig, hosts: Vec<String>) -> Result<NewSecrets> {
+    fn generate_secrets(&self, config: &ClusterConfig) -> Result<NewSecrets> {
         let mut secrets =
             NewSecrets { tokens: [generate_token(), generate_token()], authority: None };
-        if self.0.join(AUTHORITY_KEY_FILE).exists() {
-            let hosts = BTreeSet::from_iter(hosts.into_iter().chain(self.list_certified_hosts()?));
-            let (authority, node_key) =
-                (create_authority(config, generate_key()?)?, generate_key()?);
+        if self.has_issued_certificate(config)? {
+            let old_node_certificate = self.read_text(Credentials::CERTIFICATE_FILE)?;
+            let hosts = list_certified_hosts(&old_node_certificate)?;
+            let authority = create_authority(config, generate_key()?)?;
+            let node_key = generate_key()?;
             secrets.authority = Some(NewAuthority {
-                node_certificate: issue_certificate(&Vec::from_iter(hosts), &node_key, &authority)?
-                    .pem(),
+                node_certificate: issue_certificate(&hosts, &node_key, &authority)?.pem(),
                 node_key: node_key.serialize_pem(),
                 certificate: authority.pem(),
                 key: authority.key().serialize_pem(),
+                old_node_certificate: Some(old_node_certificate),
             });
         }
         Ok(secrets)
     }
 
-    /// Returns the hosts of the current certificate, such as a load balancer that `--hosts` once added.
-    fn list_certified_hosts(&self) -> Result<Vec<String>> {
+    /// Returns whether the nodes' certificate is from the authority of `ca.key`.
+    fn has_issued_certificate(&self, config: &ClusterConfig) -> Result<bool> {
+        let key_path = self.0.join(AUTHORITY_KEY_FILE);
+        if !key_path.exists() {
+            return Ok(false);
+        }
+        let authority = create_authority(config, load_or_generate_key(&key_path)?)?;
         let text = self.read_text(Credentials::CERTIFICATE_FILE)?;
-        let (_, pem) = x509_parser::pem::parse_x509_pem(text.as_bytes())?;
-        let certificate = pem.parse_x509()?;
-        let names = certificate
-            .subject_alternative_name()?
-            .into_iter()
-            .flat_map(|names| &names.value.general_names);
-        let format_host = |name: &GeneralName<'_>| match *name {
-            GeneralName::DNSName(host) => Some(host.to_owned()),
-            GeneralName::IPAddress(bytes) => {
-                let address = <[u8; 4]>::try_from(bytes)
-                    .map(IpAddr::from)
-                    .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
-                address.ok().map(|address| address.to_string())
-            }
-            _ => None,
+        let certificate = CertificateDer::from_pem_slice(text.as_bytes())?;
+        Ok(verify_issuer(&certificate, vec![authority.der().clone()]).is_ok())
+    }
+
+    /// Returns whether the operator has installed a certificate since the rotation began.
+    fn has_other_certificate(&self, authority: &NewAuthority) -> bool {
+        let name = Credentials::CERTIFICATE_FILE;
+        let parse_pem = |text: &str| CertificateDer::from_pem_slice(text.as_bytes()).ok();
+        let current = self.read_text(name).ok().and_then(|text| parse_pem(&text));
+        let (Some(current), Some(old_text)) = (current, &authority.old_node_certificate) else {
+            return false;
         };
-        Ok(names.filter_map(format_host).collect())
+        let is_other = |text: &String| parse_pem(text).as_ref() != Some(&current);
+        is_other(old_text) && is_other(&authority.node_certificate)
     }
 
     /// Returns whether any, and whether all, of the files that `switch` replaces are new.
@@ -202,7 +233,8 @@ impl Directory<'_> {
                 [&self.read_text(name)?, new_token].map(|token| format!("{access} {token}")),
             );
         }
-        self.write_text(Credentials::ACCEPTED_TOKENS_FILE, &Vec::from_iter(lines).join("\n"))?;
+        let text = Credentials::format_accepted_tokens(lines.iter().map(String::as_str));
+        self.write_text(Credentials::ACCEPTED_TOKENS_FILE, &text)?;
         let Some(NewAuthority { certificate, .. }) = &secrets.authority else { return Ok(()) };
         let trusted = self.read_text(Credentials::AUTHORITY_FILE)?;
         if trusted.contains(certificate.trim()) {
@@ -225,6 +257,44 @@ impl Directory<'_> {
             self.write_text(Credentials::AUTHORITY_FILE, &authority.certificate)?;
         }
         Ok(fs::remove_file(self.0.join(PENDING_FILE))?)
+    }
+}
+
+/// Returns the hosts of the certificate in `pem_text`, such as a load balancer that `--hosts` once added.
+fn list_certified_hosts(pem_text: &str) -> Result<BTreeSet<String>> {
+    let (_, pem) = x509_parser::pem::parse_x509_pem(pem_text.as_bytes())?;
+    let certificate = pem.parse_x509()?;
+    let names = certificate
+        .subject_alternative_name()?
+        .into_iter()
+        .flat_map(|names| &names.value.general_names);
+    let format_host = |name: &GeneralName<'_>| match *name {
+        GeneralName::DNSName(host) => Some(host.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let address = <[u8; 4]>::try_from(bytes)
+                .map(IpAddr::from)
+                .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+            address.ok().map(|address| address.to_string())
+        }
+        _ => None,
+    };
+    // No client can verify a name that is invalid.
+    let normalize_host = |host: String| normalize_hosts([host.as_str()].into_iter()).ok();
+    Ok(names.filter_map(format_host).filter_map(normalize_host).flatten().collect())
+}
+
+impl NewAuthority {
+    fn list_missing_hosts(&self, hosts: &BTreeSet<String>) -> Result<BTreeSet<String>> {
+        Ok(hosts - &list_certified_hosts(&self.node_certificate)?)
+    }
+
+    /// Issues `node_certificate` again, for `hosts` too.
+    fn add_hosts(&mut self, config: &ClusterConfig, mut hosts: BTreeSet<String>) -> Result<()> {
+        hosts.extend(list_certified_hosts(&self.node_certificate)?);
+        let authority = create_authority(config, KeyPair::from_pem(&self.key)?)?;
+        let node_key = KeyPair::from_pem(&self.node_key)?;
+        self.node_certificate = issue_certificate(&hosts, &node_key, &authority)?.pem();
+        Ok(())
     }
 }
 
