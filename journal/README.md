@@ -96,6 +96,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [tls-handshakes](design/tls-handshakes.md): Limits on TLS handshakes, and peers that have gone.
 - [tls-in-place](design/tls-in-place.md): Records are decrypted in the reader's buffer.
 - [descriptor-budget](design/descriptor-budget.md): File descriptors have a budget.
+- [client-port-memory](design/client-port-memory.md): Shares of the client port for each token, and a reserve for commits.
 - [port-memory](design/port-memory.md): The memory that a port holds for its clients has a budget.
 - [network-counters](design/network-counters.md): How a node counts its traffic.
 - [allocator](design/allocator.md): The binary uses mimalloc without transparent huge pages.

@@ -302,18 +302,36 @@ impl Cluster {
     pub async fn list_credential_mismatches(&self) -> Result<Vec<String>> {
         let expected =
             Credentials::load_for_node(&self.config, &self.cluster_file, &[])?.compute_digest();
-        let check_node = async |node: &NodeConfig| match self
-            .call_admin::<String>(node, "/credentials", Some(&Value::Null), REPLY_TIMEOUT)
-            .await
-        {
-            Ok(digest) => (digest != expected).then(|| format!("{} has other files", node.name)),
-            Err(error) => Some(error.to_string()),
-        };
-        Ok(futures::future::join_all(self.config.nodes.iter().map(check_node))
-            .await
-            .into_iter()
-            .flatten()
-            .collect())
+        let (mut nodes, mut checked_count) = (self.config.nodes.clone(), 0);
+        let mut mismatches = Vec::new();
+        while checked_count < nodes.len() {
+            let checks =
+                nodes[checked_count..].iter().map(|node| self.check_credentials(node, &expected));
+            let results = futures::future::join_all(checks).await;
+            checked_count = nodes.len();
+            mismatches.extend(results.iter().filter_map(|result| result.clone().err()));
+            for compute in results.into_iter().flatten().flatten() {
+                if nodes.iter().all(|node| node.name != compute.name) {
+                    nodes.push(compute);
+                }
+            }
+        }
+        Ok(mismatches)
+    }
+
+    /// Returns the computes that `node` has heard from, or a mismatch unless its files have `expected_digest`.
+    async fn check_credentials(
+        &self,
+        node: &NodeConfig,
+        expected_digest: &str,
+    ) -> Result<Vec<NodeConfig>, String> {
+        let call =
+            self.call_admin::<String>(node, "/credentials", Some(&Value::Null), REPLY_TIMEOUT);
+        if call.await.map_err(|error| error.to_string())? != expected_digest {
+            return Err(format!("{} has other files", node.name));
+        }
+        let call = self.call_admin(node, "/computes", None, REPLY_TIMEOUT);
+        call.await.map_err(|error| error.to_string())
     }
 
     /// Sends an idempotent command, retrying while the node is starting or unreachable. A stopped

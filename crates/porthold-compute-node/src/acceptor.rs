@@ -58,7 +58,7 @@ pub(crate) async fn accept_clients(
         else {
             continue;
         };
-        let session = SessionState::new(socket.permit.get_id(), &port);
+        let session = SessionState::new(&socket.permit, &port);
         let loop_index = (port.find_first_accepting_loop()..port.loops.len())
             .min_by_key(|&index| port.loops[index].connection_count.load(Ordering::Relaxed))
             .expect("a port has a loop");

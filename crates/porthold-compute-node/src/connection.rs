@@ -23,6 +23,15 @@ const MAX_BACKLOG_BYTES: usize = 4 << 20;
 pub(crate) const TURN_OUTPUT_BYTES: usize = 256 << 10;
 /// A client that transfers less than this within the stall timeout has stalled.
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
+/// A connection is closed after this much output without a token: about 130 refusals.
+const MAX_UNAUTHENTICATED_REPLY_BYTES: usize = 8 << 10;
+/// What the kernel may queue for the read-only token. A container's memory limit counts it too.
+const MAX_READER_UNSENT_BYTES: u32 = 128 << 10;
+/// What an idle connection is charged: its state, its keys and [`MIN_BUFFER_BYTES`].
+const IDLE_CONNECTION_BYTES: usize = 8 << 10;
+/// The capacity that an empty buffer may keep on a loop with many connections. Charges change in these
+/// steps, so that small requests never touch the port's ledger.
+const MIN_BUFFER_BYTES: usize = 4 << 10;
 
 /// A first-in, first-out buffer whose capacity follows its length.
 #[derive(Debug, Default)]
@@ -53,6 +62,10 @@ impl ByteQueue {
             let min_capacity = if is_oversized { 0 } else { RECEIVE_BYTES };
             self.bytes.shrink_to((2 * self.bytes.len()).max(min_capacity));
         }
+    }
+
+    fn free_spare_capacity(&mut self) {
+        self.bytes.shrink_to((2 * self.bytes.len()).max(MIN_BUFFER_BYTES));
     }
 }
 
@@ -102,6 +115,9 @@ pub(crate) struct Connection<'a> {
     backlog: Option<Backlog>,
     progress_bytes: usize,
     stalled_duration: Duration,
+    /// What the connection's account has beyond [`IDLE_CONNECTION_BYTES`]. `None` before the first turn.
+    charged_bytes: Option<usize>,
+    unauthenticated_reply_bytes: usize,
 }
 
 impl<'a> Connection<'a> {
@@ -132,6 +148,8 @@ impl<'a> Connection<'a> {
             backlog: None,
             progress_bytes: 0,
             stalled_duration: Duration::ZERO,
+            charged_bytes: None,
+            unauthenticated_reply_bytes: 0,
         }
     }
 
@@ -186,6 +204,37 @@ impl<'a> Connection<'a> {
         self.is_lingering() && !self.socket.has_undelivered_output()
     }
 
+    /// Returns whether the node no longer accepts the client's token.
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.socket.permit.get_grant().is_revoked()
+    }
+
+    /// Returns whether reads hold shared buffers for a client that has closed its side. Most such clients
+    /// have left, which shows only when a reply is sent.
+    pub(crate) fn has_abandoned_reads(&self) -> bool {
+        self.socket.has_peer_closed()
+            && self.session.has_ordered_reads()
+            && self.session.memory.uses_shared_buffers()
+    }
+
+    /// Returns whether the last turn could not receive. No event shows that the budget has room again.
+    pub(crate) fn lacks_input_room(&self) -> bool {
+        !self.turn.has_input_room
+    }
+
+    pub(crate) fn request_turn(&self) {
+        self.waker.wake_by_ref();
+    }
+
+    /// Frees the capacity that later requests would reuse, and that no budget counts.
+    fn free_spare_capacity(&mut self) {
+        self.input.free_spare_capacity();
+        self.unsent.free_spare_capacity();
+        if self.parser.is_between_requests() && self.parser.measure_memory() >= MIN_BUFFER_BYTES {
+            self.parser = RequestParser::default();
+        }
+    }
+
     /// Records that `elapsed` has passed, and returns whether the client has stalled.
     ///
     /// An idle client, and one that stays within its private buffers, never stalls.
@@ -216,7 +265,7 @@ impl<'a> Connection<'a> {
         prefetch_line(self.input.bytes.as_ptr());
         // The rest of a long request or pipeline is received in larger parts.
         let descriptor = self.socket.get_plain_descriptor().filter(|_| self.input.is_empty());
-        descriptor.filter(|_| self.needs_input() && self.session.memory.try_reserve(buffer_length))
+        descriptor.filter(|_| self.needs_input() && self.try_reserve_input(buffer_length))
     }
 
     /// Takes the first `length` bytes of `buffer`, which the loop has received.
@@ -240,7 +289,8 @@ impl<'a> Connection<'a> {
         }
         self.turn.has_input_room = !self.needs_input() || self.receive_input(receive_buffer)?;
         // It leaves room for the replies.
-        while self.can_read_ahead() && self.session.memory.try_reserve(2 * TURN_OUTPUT_BYTES) {
+        while self.can_read_ahead() && self.session.memory.try_reserve(2 * TURN_OUTPUT_BYTES, false)
+        {
             self.receive_input(receive_buffer)?;
         }
         Ok(())
@@ -279,15 +329,28 @@ impl<'a> Connection<'a> {
     }
 
     /// Sends the turn's `output` after its first `sent_length` bytes, and returns whether the
-    /// connection stays open.
-    pub(crate) fn finish_turn(&mut self, output: &[u8], sent_length: usize) -> io::Result<bool> {
+    /// connection stays open. `keeps_capacity` says whether its buffers may stay larger than needed.
+    pub(crate) fn finish_turn(
+        &mut self,
+        output: &[u8],
+        sent_length: usize,
+        keeps_capacity: bool,
+    ) -> io::Result<bool> {
         let mut length = sent_length;
         if self.unsent.is_empty() {
             length += self.socket.send(&output[length..])?;
         }
         self.progress_bytes += length;
-        self.unsent.bytes.extend_from_slice(&output[length..]);
-        self.update_reservation();
+        if !keeps_capacity {
+            self.free_spare_capacity();
+        }
+        if self.session.measure_spare_queue() >= MIN_BUFFER_BYTES {
+            self.session.free_spare_queue();
+        }
+        let rest = &output[length..];
+        self.session.memory.set_buffered_bytes(self.count_buffered_bytes() + rest.len());
+        let is_charged = self.update_charge()?;
+        self.unsent.bytes.extend_from_slice(rest);
         // A wait for a client that does not read its replies is no backlog.
         let is_waiting = self.may_have_request && self.unsent.is_empty();
         let waiting_bytes = if is_waiting { self.input.as_slice().len() } else { 0 };
@@ -297,7 +360,7 @@ impl<'a> Connection<'a> {
             self.socket.permit.release_slot();
         }
         // After the turn's work, so that a request that has arrived is served or refused.
-        if (!self.is_established || has_peer_closed)
+        if (!self.is_established || has_peer_closed || is_charged)
             && self.socket.permit.poll_eviction(&mut Context::from_waker(&self.waker)).is_ready()
         {
             return Ok(false);
@@ -377,9 +440,18 @@ impl<'a> Connection<'a> {
             && self.input.as_slice().len() < MAX_BACKLOG_BYTES
     }
 
+    #[inline]
+    fn try_reserve_input(&mut self, bytes: usize) -> bool {
+        if self.session.memory.try_reserve(bytes, false) {
+            return true;
+        }
+        let arguments = self.parser.get_parsed_arguments(self.input.as_slice());
+        self.session.expects_commit(arguments) && self.session.memory.try_reserve(bytes, true)
+    }
+
     /// Returns false if the buffer budget has no room for more input.
     fn receive_input(&mut self, buffer: &mut [u8]) -> io::Result<bool> {
-        if self.phase == Phase::Open && !self.session.memory.try_reserve(buffer.len()) {
+        if self.phase == Phase::Open && !self.try_reserve_input(buffer.len()) {
             return Ok(false);
         }
         match self.socket.receive(buffer)? {
@@ -428,7 +500,7 @@ impl<'a> Connection<'a> {
                     let admission = if self.is_established {
                         self.session.offer_request(arguments, length, is_pipelined, scratch)
                     } else {
-                        let permit = &self.socket.permit;
+                        let (permit, reply_start) = (&self.socket.permit, scratch.output.len());
                         let admission = self.session.offer_pending_request(
                             permit,
                             arguments,
@@ -436,8 +508,12 @@ impl<'a> Connection<'a> {
                             is_pipelined,
                             scratch,
                         );
-                        self.is_established = permit.is_established();
-                        admission
+                        let reply_bytes = scratch.output.len() - reply_start;
+                        if self.finish_pending_request(reply_bytes) {
+                            admission
+                        } else {
+                            Admission::Quit
+                        }
                     };
                     if admission == Admission::Deferred {
                         break;
@@ -466,7 +542,39 @@ impl<'a> Connection<'a> {
         offset > 0
     }
 
+    /// Records a request of a connection that was not established, and returns whether it stays open.
+    #[cold]
+    fn finish_pending_request(&mut self, reply_bytes: usize) -> bool {
+        self.is_established = self.socket.permit.is_established();
+        if self.session.is_read_only() {
+            self.socket.limit_unsent_bytes(MAX_READER_UNSENT_BYTES);
+        } else if !self.session.is_authenticated() {
+            self.unauthenticated_reply_bytes += reply_bytes;
+        }
+        self.unauthenticated_reply_bytes <= MAX_UNAUTHENTICATED_REPLY_BYTES
+    }
+
+    #[inline]
+    fn count_buffered_bytes(&self) -> usize {
+        self.input.bytes.len() + self.unsent.bytes.len() + self.parser.measure_memory()
+    }
+
     fn update_reservation(&mut self) {
-        self.session.memory.set_buffered_bytes(self.input.bytes.len() + self.unsent.bytes.len());
+        self.session.memory.set_buffered_bytes(self.count_buffered_bytes());
+    }
+
+    /// Charges the connection's account for what it keeps until its next turn, outside the shared
+    /// buffers. Returns whether that exceeds an idle connection's, so that it may be evicted.
+    #[inline]
+    fn update_charge(&mut self) -> io::Result<bool> {
+        let bytes = self.session.memory.count_private_bytes()
+            + self.session.measure_spare_queue()
+            + self.socket.measure_buffers();
+        let bytes = bytes - bytes % MIN_BUFFER_BYTES;
+        if self.charged_bytes.replace(bytes) != Some(bytes) {
+            let result = self.socket.permit.resize_buffer_charge(IDLE_CONNECTION_BYTES + bytes);
+            result.map_err(io::Error::other)?;
+        }
+        Ok(bytes > 0)
     }
 }

@@ -49,6 +49,10 @@ const SPIN_TIME: Duration = Duration::from_micros(200);
 /// with the replies to the connection's next batch.
 const MISS_REPLY_HOLD: Duration = Duration::from_micros(300);
 const EVENTS_PER_POLL: usize = 256;
+/// A loop with more connections frees their spare capacity after each turn.
+const MAX_CONNECTIONS_WITH_CAPACITY: usize = 256;
+/// For how long after a refusal the shared buffers count as contended.
+const CONTENTION_TIME: Duration = Duration::from_secs(2);
 /// Stall checks within one stall timeout.
 const STALL_CHECK_COUNT: u32 = 8;
 /// An acknowledgement causes no event, so a loop that is stopping polls for the last ones.
@@ -139,6 +143,13 @@ struct EventLoop<'a> {
     /// The woken connections whose turns wait until `hold_end`, unless they get input.
     held_keys: Vec<usize>,
     hold_end: Instant,
+    /// Whether a connection may wait for room in the shared buffers.
+    has_blocked_input: bool,
+    /// The shared buffers' count at the last check, and the end of the contention that it shows.
+    refusal_count: usize,
+    contention_end: Instant,
+    /// The credentials' count when the connections were last checked.
+    revocation_count: u64,
 }
 
 /// Serves the sockets of `arrivals`. Once that closes, answers the running commands and returns.
@@ -170,6 +181,10 @@ pub(crate) async fn run_event_loop(
         spin_end: has_own_core.then(Instant::now),
         held_keys: Vec::new(),
         hold_end: Instant::now(),
+        has_blocked_input: false,
+        refusal_count: 0,
+        contention_end: Instant::now(),
+        revocation_count: 0,
     };
     let stall_interval =
         (port.limits.stall_timeout / STALL_CHECK_COUNT).max(Duration::from_millis(1));
@@ -219,7 +234,10 @@ pub(crate) async fn run_event_loop(
             );
             event_loop.transfer = plan_transfer(state, &port.loops);
             packer.handle_interval(Instant::now());
+            event_loop.close_abandoned_connections(Instant::now());
+            event_loop.retry_blocked_input();
         }
+        event_loop.close_revoked_connections();
         event_loop.run_time_slice(context);
         if is_stopping {
             if event_loop.connections.iter().all(|(_, open)| open.has_delivered_replies()) {
@@ -232,7 +250,7 @@ pub(crate) async fn run_event_loop(
     .await;
 }
 
-impl EventLoop<'_> {
+impl<'a> EventLoop<'a> {
     /// Serves connections until the round or the time slice ends, and arranges the next wake-up.
     fn run_time_slice(&mut self, context: &mut Context<'_>) {
         let mut now = Instant::now();
@@ -347,6 +365,7 @@ impl EventLoop<'_> {
     }
 
     fn execute_turn(&mut self, key: usize, now: Instant) {
+        let keeps_capacity = self.can_keep_capacity();
         let Some(connection) = self.connections.get_mut(key) else { return };
         connection.execute_turn(&mut self.round_timer, now, &mut self.scratch);
         if self.scratch.tagged_request_count >= MIN_SPIN_REQUESTS
@@ -359,7 +378,7 @@ impl EventLoop<'_> {
             self.batched_output.extend_from_slice(output);
             self.batched_turns.push((key, start..self.batched_output.len()));
         } else {
-            let result = connection.finish_turn(output, 0);
+            let result = connection.finish_turn(output, 0, keeps_capacity);
             if output.capacity() > 4 * TURN_OUTPUT_BYTES {
                 *output = Vec::new();
             }
@@ -377,7 +396,8 @@ impl EventLoop<'_> {
         for (index, &length) in lengths[..self.batched_turns.len()].iter().enumerate() {
             let (key, range) = self.batched_turns[index].clone();
             let output = &self.batched_output[range];
-            let result = self.connections[key].finish_turn(output, length as usize);
+            let keeps_capacity = self.can_keep_capacity();
+            let result = self.connections[key].finish_turn(output, length as usize, keeps_capacity);
             self.handle_turn_result(key, result);
         }
         self.batched_turns.clear();
@@ -392,6 +412,8 @@ impl EventLoop<'_> {
         {
             self.connections.remove(key);
             self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+        } else if self.connections[key].lacks_input_room() {
+            self.has_blocked_input = true;
         } else if self.transfer.count > 0 && self.connections[key].is_between_requests() {
             self.transfer_connection(key);
         }
@@ -413,6 +435,11 @@ impl EventLoop<'_> {
     }
 
     fn add_connection(&mut self, (mut socket, session): NewConnection) {
+        // It may have been between loops when they checked their connections.
+        if socket.permit.get_grant().is_revoked() {
+            self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
+            return;
+        }
         let key = self.connections.vacant_key();
         if let Err(error) = socket.register(self.selector.poll.registry(), Token(key)) {
             tracing::warn!(%error, "cannot register a client connection");
@@ -422,6 +449,42 @@ impl EventLoop<'_> {
         let session = Session::new(session, self.port, &self.state.counters);
         let waker = Arc::new(ConnectionWaker { key, queue: self.ready.clone() }).into();
         self.connections.insert(Connection::new(socket, session, &self.port.limits, waker));
+    }
+
+    fn can_keep_capacity(&self) -> bool {
+        self.connections.len() <= MAX_CONNECTIONS_WITH_CAPACITY
+    }
+
+    fn retry_blocked_input(&mut self) {
+        if std::mem::take(&mut self.has_blocked_input) {
+            let connections = self.connections.iter().map(|(_, connection)| connection);
+            connections.filter(|it| it.lacks_input_room()).for_each(Connection::request_turn);
+        }
+    }
+
+    /// Their running commands get no reply, since a read that waits would return later changes.
+    fn close_revoked_connections(&mut self) {
+        let revocation_count = self.port.credentials.count_revocations();
+        if std::mem::replace(&mut self.revocation_count, revocation_count) != revocation_count {
+            self.close_connections(Connection::is_revoked);
+        }
+    }
+
+    fn close_abandoned_connections(&mut self, now: Instant) {
+        let refusal_count = self.port.budget.count_refusals();
+        if std::mem::replace(&mut self.refusal_count, refusal_count) != refusal_count {
+            self.contention_end = now + CONTENTION_TIME;
+        }
+        if now < self.contention_end {
+            self.close_connections(Connection::has_abandoned_reads);
+        }
+    }
+
+    fn close_connections(&mut self, must_close: impl Fn(&Connection<'a>) -> bool) {
+        let open_count = self.connections.len();
+        self.connections.retain(|_, connection| !must_close(connection));
+        let closed_count = open_count - self.connections.len();
+        self.state.connection_count.fetch_sub(closed_count, Ordering::Relaxed);
     }
 
     fn close_stalled_connections(&mut self, elapsed: Duration) {

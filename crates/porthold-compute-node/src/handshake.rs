@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use porthold_core::metrics::Registry;
 use porthold_core::{Error, PAGE_SIZE, Result};
-use porthold_net::{Access, IsolationCause};
+use porthold_net::{Access, ConnectionPermit, Grant, IsolationCause};
 use porthold_protocol::resp::{Arguments, Protocol, RespBuffer};
 
 use crate::arguments::{Keyword, TypedArguments, quote_argument, reject_argument};
@@ -23,19 +23,30 @@ pub(crate) struct Handshake {
     protocol: Protocol,
     /// `None` until the client authenticates.
     access: Option<Access>,
+    grant: Grant,
 }
 
 impl Handshake {
-    pub(crate) fn new(id: u64, port: &PortState) -> Self {
-        Self { id, protocol: Protocol::Resp2, access: port.credentials.authenticate(None) }
+    pub(crate) fn new(permit: &ConnectionPermit, port: &PortState) -> Self {
+        Self {
+            id: permit.get_id(),
+            protocol: Protocol::Resp2,
+            access: port.credentials.authenticate(None),
+            grant: permit.get_grant().clone(),
+        }
     }
 
     pub(crate) fn grant_access(&mut self, access: Access) {
         self.access = Some(access);
     }
 
-    pub(crate) fn is_authenticated(&self) -> bool {
-        self.access.is_some()
+    pub(crate) fn get_access(&self) -> Option<Access> {
+        self.access
+    }
+
+    fn authenticate_token(&self, token: &[u8], port: &PortState) -> Result<Access> {
+        let access = port.credentials.authenticate_connection(Some(token), &self.grant);
+        access.ok_or_else(|| Error::Unauthorized("the token is wrong".into()))
     }
 
     #[inline]
@@ -67,7 +78,7 @@ impl Handshake {
                     // The message names no argument, since any of them may be a secret.
                     return Err(Error::Invalid("wrong number of arguments for AUTH".into()));
                 }
-                self.access = Some(authenticate_token(token, port)?);
+                self.access = Some(self.authenticate_token(token, port)?);
                 output.put_ok();
             }
             b"PING" => {
@@ -105,12 +116,17 @@ impl Handshake {
                 let subcommand = arguments.take_bytes("subcommand")?;
                 match Keyword::new(subcommand).as_bytes() {
                     b"SETINFO" | b"SETNAME" => output.put_ok(),
+                    // Unlike `AUTH`, it keeps the access, so it need not wait for running commands.
+                    b"RENEW" => {
+                        self.authenticate_token(arguments.take_bytes("token")?, port)?;
+                        output.put_ok();
+                    }
                     b"ID" => output.put_integer(self.id),
                     _ => {
                         return Err(reject_argument(
                             "subcommand",
                             subcommand,
-                            "SETINFO, SETNAME or ID",
+                            "SETINFO, SETNAME, RENEW or ID",
                         ));
                     }
                 }
@@ -143,7 +159,7 @@ impl Handshake {
             match Keyword::new(option).as_bytes() {
                 b"AUTH" => {
                     arguments.take_bytes("user")?;
-                    access = Some(authenticate_token(arguments.take_bytes("token")?, port)?);
+                    access = Some(self.authenticate_token(arguments.take_bytes("token")?, port)?);
                 }
                 b"SETNAME" => _ = arguments.take_bytes("name")?,
                 _ => {
@@ -211,12 +227,6 @@ impl Handshake {
         }
         Ok(())
     }
-}
-
-fn authenticate_token(token: &[u8], port: &PortState) -> Result<Access> {
-    port.credentials
-        .authenticate(Some(token))
-        .ok_or_else(|| Error::Unauthorized("the token is wrong".into()))
 }
 
 /// Lists the cluster's computes. The primary is the log's writer as this compute last heard. It is

@@ -36,6 +36,7 @@ pub struct Limits {
     pub max_request_bytes: usize,
     /// The requests and replies that all connections hold together, beyond 128 KiB each. Within
     /// those 128 KiB, waiting commands hold at most half of this together, beyond 16 KiB each.
+    /// The read-only token may fill half of either, and commits have a further 5/8 of each.
     pub shared_buffer_bytes: usize,
     /// How long a client may stall while it holds shared buffers, is unauthenticated or is closing.
     pub stall_timeout: Duration,
@@ -55,6 +56,17 @@ impl Default for Limits {
     }
 }
 
+/// Who asks for a part of a [`BufferBudget`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Claimant {
+    /// Any command of the read-only token, which is refused once half of the capacity is in use.
+    ReadOnlyToken,
+    /// A command of the read-write token, other than a commit.
+    ReadWriteToken,
+    /// It may also use the commits' reserve.
+    Commit,
+}
+
 /// The bytes that the connections of one port share.
 #[derive(Debug)]
 pub(crate) struct BufferBudget {
@@ -65,6 +77,9 @@ pub(crate) struct BufferBudget {
     large_bytes: usize,
     /// Every worker changes it, so it shares no cache line with what each request reads.
     used_bytes: CachePadded<AtomicUsize>,
+    /// What commits hold beyond `capacity_bytes`.
+    used_reserve_bytes: AtomicUsize,
+    refusal_count: CachePadded<AtomicUsize>,
 }
 
 impl BufferBudget {
@@ -80,12 +95,35 @@ impl BufferBudget {
     }
 
     fn new(capacity_bytes: usize, private_bytes: usize, large_bytes: usize) -> Self {
-        Self { capacity_bytes, private_bytes, large_bytes, used_bytes: CachePadded::default() }
+        Self {
+            capacity_bytes,
+            private_bytes,
+            large_bytes,
+            used_bytes: CachePadded::default(),
+            used_reserve_bytes: AtomicUsize::default(),
+            refusal_count: CachePadded::default(),
+        }
     }
 
     pub(crate) fn get_used_bytes(&self) -> usize {
-        self.used_bytes.load(Ordering::Relaxed)
+        self.used_bytes.load(Ordering::Relaxed) + self.used_reserve_bytes.load(Ordering::Relaxed)
     }
+
+    /// Returns how often a reservation has not fitted in the capacity.
+    pub(crate) fn count_refusals(&self) -> usize {
+        self.refusal_count.load(Ordering::Relaxed)
+    }
+
+    /// By default, the reserve of the buffers fits the largest commit, both received and parsed.
+    fn get_reserve_capacity(&self) -> usize {
+        self.capacity_bytes / 8 * 5
+    }
+}
+
+/// Adds `bytes` to `counter`, unless that would exceed `limit`.
+fn try_add_bytes(counter: &AtomicUsize, bytes: usize, limit: usize) -> bool {
+    let add_bytes = |used: usize| Some(used + bytes).filter(|&used| used <= limit);
+    counter.try_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok()
 }
 
 /// One connection's part of a [`BufferBudget`]. Dropping it returns the bytes.
@@ -93,15 +131,17 @@ impl BufferBudget {
 pub(crate) struct Reservation<'a> {
     budget: &'a BufferBudget,
     shared_bytes: usize,
+    /// The part of `shared_bytes` that is in the commits' reserve. It is returned first.
+    reserve_bytes: usize,
 }
 
 impl<'a> Reservation<'a> {
     pub(crate) fn new(budget: &'a BufferBudget) -> Self {
-        Self { budget, shared_bytes: 0 }
+        Self { budget, shared_bytes: 0, reserve_bytes: 0 }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.shared_bytes == 0
+    pub(crate) fn get_shared_bytes(&self) -> usize {
+        self.shared_bytes
     }
 
     /// Returns whether under a quarter of the budget is in use.
@@ -112,33 +152,49 @@ impl<'a> Reservation<'a> {
     /// Returns whether the connection may hold `total_bytes`, and reserves them if so.
     ///
     /// Up to the budget's `private_bytes`, it succeeds and touches no shared memory.
-    pub(crate) fn try_grow(&mut self, total_bytes: usize) -> bool {
-        let shared_bytes = total_bytes.saturating_sub(self.budget.private_bytes);
-        if shared_bytes <= self.shared_bytes {
+    #[inline]
+    pub(crate) fn try_grow(&mut self, total_bytes: usize, claimant: Claimant) -> bool {
+        let budget = self.budget;
+        let growth_bytes = total_bytes.saturating_sub(budget.private_bytes + self.shared_bytes);
+        if growth_bytes == 0 {
             return true;
         }
-        let mut limit = self.budget.capacity_bytes;
-        if total_bytes > self.budget.large_bytes {
+        let mut limit = budget.capacity_bytes;
+        if claimant == Claimant::ReadOnlyToken {
+            limit /= 2;
+        }
+        if total_bytes > budget.large_bytes {
             limit -= limit / 4;
         }
-        let add_growth = |used: usize| {
-            Some(used + shared_bytes - self.shared_bytes).filter(|&used| used <= limit)
-        };
-        let result =
-            self.budget.used_bytes.try_update(Ordering::Relaxed, Ordering::Relaxed, add_growth);
-        if result.is_ok() {
-            self.shared_bytes = shared_bytes;
+        if !try_add_bytes(&budget.used_bytes, growth_bytes, limit) {
+            budget.refusal_count.fetch_add(1, Ordering::Relaxed);
+            let reserve_limit = budget.get_reserve_capacity();
+            if claimant != Claimant::Commit
+                || !try_add_bytes(&budget.used_reserve_bytes, growth_bytes, reserve_limit)
+            {
+                return false;
+            }
+            self.reserve_bytes += growth_bytes;
         }
-        result.is_ok()
+        self.shared_bytes += growth_bytes;
+        true
     }
 
     /// Returns whatever is reserved beyond `total_bytes`.
+    #[inline]
     pub(crate) fn shrink_to(&mut self, total_bytes: usize) {
         let shared_bytes = total_bytes.saturating_sub(self.budget.private_bytes);
-        if shared_bytes < self.shared_bytes {
-            self.budget.used_bytes.fetch_sub(self.shared_bytes - shared_bytes, Ordering::Relaxed);
-            self.shared_bytes = shared_bytes;
+        if shared_bytes >= self.shared_bytes {
+            return;
         }
+        let freed_bytes = self.shared_bytes - shared_bytes;
+        let freed_reserve_bytes = freed_bytes.min(self.reserve_bytes);
+        if freed_reserve_bytes > 0 {
+            self.budget.used_reserve_bytes.fetch_sub(freed_reserve_bytes, Ordering::Relaxed);
+            self.reserve_bytes -= freed_reserve_bytes;
+        }
+        self.budget.used_bytes.fetch_sub(freed_bytes - freed_reserve_bytes, Ordering::Relaxed);
+        self.shared_bytes = shared_bytes;
     }
 }
 

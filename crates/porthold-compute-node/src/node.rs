@@ -218,6 +218,10 @@ impl Node for ComputeNode {
         Some(CallError::from(error).to_string())
     }
 
+    fn list_running_computes(&self) -> Vec<porthold_config::NodeConfig> {
+        self.membership.list_running_computes()
+    }
+
     fn set_nodes(&self, nodes: &[porthold_config::NodeConfig]) {
         let node = nodes.iter().find(|node| node.name == self.compute.config().identity.name);
         let is_candidate = node.is_some_and(|node| ComputeConfig::is_node_candidate(node, nodes));

@@ -9,7 +9,9 @@ use porthold_compute::Compute;
 use porthold_config::{NodeConfig, Role};
 use porthold_core::metrics::Registry;
 use porthold_core::{DatabaseIdentity, Deadline, LogService};
-use porthold_net::{ConnectionLimits, ConnectionTable, Credentials, Listener, Transport, Workers};
+use porthold_net::{
+    ConnectionLimits, ConnectionTable, Credentials, Listener, MemoryLimits, Transport, Workers,
+};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
@@ -27,6 +29,8 @@ use crate::write_lock::LockService;
 
 /// Accepted sockets that wait for one event loop. Further ones wait in the kernel's backlog.
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
+/// One in this many connections is reserved for the read-write token.
+const WRITER_CONNECTION_DIVISOR: usize = 8;
 /// With this many workers, a primary gives no new connection to the first.
 const MIN_WORKERS_FOR_DEDICATED_SEQUENCER: usize = 4;
 
@@ -162,7 +166,10 @@ impl ClientPort {
         listener.set_nonblocking(true)?;
         let capacity = transport.descriptor_budget().port_connections;
         let connections = ConnectionTable::new(
-            ConnectionLimits::new(capacity).limit_clients(limits.max_connections),
+            ConnectionLimits::new(capacity)
+                .limit_clients(limits.max_connections)
+                .reserve_for_writers(WRITER_CONNECTION_DIVISOR)
+                .limit_memory(MemoryLimits::CLIENT_PORT),
         );
         // Without tokens, a connection that has sent nothing is an idle client. It stays open unless
         // the port is full.

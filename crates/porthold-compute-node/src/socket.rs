@@ -110,6 +110,18 @@ impl Socket {
         self.tls.as_ref().is_none_or(|tls| tls.is_flushed())
     }
 
+    /// Returns the memory of the TLS records that it holds.
+    #[inline]
+    pub(crate) fn measure_buffers(&self) -> usize {
+        self.tls.as_ref().map_or(0, |tls| tls.measure_buffers())
+    }
+
+    /// Keeps the kernel from queueing much more than `bytes` that it cannot send yet. A Unix socket
+    /// refuses the option, and has a small buffer.
+    pub(crate) fn limit_unsent_bytes(&self, bytes: u32) {
+        let _ = SockRef::from(&self.tcp.stream).set_tcp_notsent_lowat(bytes);
+    }
+
     /// Returns how long ago the newest input arrived, or zero on a Unix socket. It is a system call.
     pub(crate) fn measure_input_age(&self) -> Duration {
         self.traffic.measure_input_age()

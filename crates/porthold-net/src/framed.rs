@@ -171,7 +171,7 @@ impl Transport {
         let (incarnation, rest) = rest.split_first_chunk().ok_or_else(describe_length)?;
         let (&service_id, rest) = rest.split_first().ok_or_else(describe_length)?;
         let (is_node, token) = rest.split_first().ok_or_else(describe_length)?;
-        let access = self.credentials().authenticate(Some(token));
+        let access = self.credentials().authenticate_connection(Some(token), &stream.get_grant());
         let access =
             access.ok_or_else(|| Error::Unauthorized("the token is missing or wrong".into()))?;
         if access < required_access {

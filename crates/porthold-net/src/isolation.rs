@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 use crate::server::establish_permit;
-use crate::{Access, ConnectionPermit, MemoryAccount, Stream, VersionMismatch};
+use crate::{Access, ConnectionPermit, Grant, MemoryAccount, Stream, VersionMismatch};
 
 /// Whether the process is isolated.
 #[derive(Debug, Default)]
@@ -100,6 +100,11 @@ impl PeerStream {
 
     pub(crate) fn downgrade_permit(&self) -> Weak<ConnectionPermit> {
         self.permit.as_ref().map_or_else(Weak::new, Arc::downgrade)
+    }
+
+    /// Returns the grant whose revocation ends an accepted connection.
+    pub fn get_grant(&self) -> Grant {
+        self.permit.as_ref().map(|permit| permit.get_grant().clone()).unwrap_or_default()
     }
 
     /// Returns the account to which a server charges what it holds for this connection.

@@ -26,7 +26,7 @@ mod transport;
 mod workers;
 
 pub use contact::{IsolationCause, LastContact};
-pub use credentials::{Access, Credentials, RELOAD_INTERVAL};
+pub use credentials::{Access, Credentials, Grant, RELOAD_INTERVAL};
 pub use delay::{Delay, DelayQueue};
 pub use descriptors::{DescriptorBudget, retry_open};
 pub use framed::{

@@ -24,6 +24,7 @@ use tower::layer::layer_fn;
 use tower::{Service, service_fn};
 
 use crate::clock::ClockService;
+use crate::credentials::parse_bearer_token;
 use crate::framed::{FRAMED_MARKER, FramedService};
 use crate::grpc_memory::{MeteredStream, buffer_request_body};
 use crate::isolation::PeerStream;
@@ -239,9 +240,8 @@ pub(crate) fn establish_permit(
     is_node: bool,
 ) -> Result<()> {
     let kind = match access {
-        Access::ReadOnly => PeerKind::Reader,
         Access::ReadWrite if is_node => PeerKind::Node,
-        Access::ReadWrite => PeerKind::Client,
+        _ => PeerKind::for_client(access),
     };
     permit.establish(kind).map_err(|full| Error::Unavailable(full.to_string()))
 }
@@ -270,13 +270,14 @@ fn admit_call(
     request: &mut http::Request<Body>,
 ) -> Result<(), Status> {
     let headers = request.headers();
+    let permit = permit.upgrade().ok_or_else(|| Status::cancelled("the connection has closed"))?;
+    let token = headers.get("authorization").and_then(|it| parse_bearer_token(it.as_bytes()));
     let mut access = credentials
-        .authenticate_header(headers.get("authorization").map(|header| header.as_bytes()))
+        .authenticate_connection(token, permit.get_grant())
         .ok_or_else(|| Status::unauthenticated("the token is missing or wrong"))?;
     if headers.contains_key(READ_ONLY_HEADER) {
         access = Access::ReadOnly;
     }
-    let permit = permit.upgrade().ok_or_else(|| Status::cancelled("the connection has closed"))?;
     let is_node = headers.contains_key(NODE_CALL_HEADER);
     establish_permit(&permit, access, is_node).map_err(encode_status)?;
     let account = permit.get_memory_account().clone();

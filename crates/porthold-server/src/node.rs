@@ -61,6 +61,11 @@ pub trait Node: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Returns the computes that this node has recently heard from, whether its cluster file has them or not.
+    fn list_running_computes(&self) -> Vec<NodeConfig> {
+        Vec::new()
+    }
+
     /// Receives the nodes of the cluster file after a reload.
     fn set_nodes(&self, _nodes: &[NodeConfig]) {}
 

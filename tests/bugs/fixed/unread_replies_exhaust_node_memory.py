@@ -187,7 +187,7 @@ def list_cases():
         yield create_framed_case(service, "", computes, port.encode_frame(b"\1") * 100, False)
 
     roles = [leader, nodes.pages[0], *nodes.computes]
-    for path in ("/health", "/ready", "/primary", "/status", "/cluster", "/metrics"):
+    for path in ("/health", "/ready", "/primary", "/status", "/cluster", "/computes", "/metrics"):
         yield create_http_case(path, roles, True)
     yield create_http_case("/explain", nodes.computes, True, {"page": 7, "lsn": None})
     hot_list = {"limit": 1 << 30, "is_reused_only": False}

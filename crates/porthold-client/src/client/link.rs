@@ -49,9 +49,12 @@ pub(super) async fn run_links(shared: Arc<Shared>, index: usize) {
             sleep(IDLE_INTERVAL).await;
             continue;
         }
+        let token = shared.options.credentials.get_token();
         let error = match connect_any_address(&shared, index).await {
             Ok(handshake) => {
-                Link::new(&shared, index, handshake, &mut heartbeat).run_until_failure().await
+                Link::new(&shared, index, handshake, token, &mut heartbeat)
+                    .run_until_failure()
+                    .await
             }
             Err(error) => error,
         };
@@ -132,6 +135,8 @@ struct Link<'a> {
     probed_at: Instant,
     /// The last time at which a late request or its reply may have been queued behind a transfer.
     queued_at: Instant,
+    /// The client's token before the connections were opened, or the one that they last presented.
+    token: Option<String>,
     /// What the requests in flight fail with.
     failure: Error,
     /// Scratch space.
@@ -144,6 +149,7 @@ impl<'a> Link<'a> {
         shared: &'a Shared,
         index: usize,
         handshake: Handshake,
+        token: Option<String>,
         heartbeat: &'a mut Heartbeat,
     ) -> Self {
         let (mut state, now) = (shared.state.lock(), Instant::now());
@@ -176,6 +182,7 @@ impl<'a> Link<'a> {
             lost_at: None,
             probed_at: now,
             queued_at: now,
+            token,
             failure: Error::Unavailable("the client's runtime has shut down".into()),
             responses: Vec::new(),
             wakers: Vec::new(),
@@ -423,6 +430,7 @@ impl<'a> Link<'a> {
             return Err(io::Error::other("a reply is overdue"));
         }
         if is_ping_due {
+            self.renew_token();
             self.send_ping(now);
             self.sockets.iter_mut().for_each(Socket::shrink_buffers);
             let missing_count = self.max_socket_count.saturating_sub(self.sockets.len());
@@ -433,6 +441,17 @@ impl<'a> Link<'a> {
         }
         self.tick.as_mut().reset(next_tick);
         Ok(())
+    }
+
+    /// Presents a token that a rotation has changed, on every connection.
+    fn renew_token(&mut self) {
+        if self.opening_streams.is_none()
+            && let Some(token) = self.shared.options.credentials.get_token()
+            && self.token.as_ref() != Some(&token)
+        {
+            self.sockets.iter_mut().for_each(|socket| socket.send_token(&token));
+            self.token = Some(token);
+        }
     }
 
     /// Sends a heartbeat behind every commit, since each connection has a queue of its own.

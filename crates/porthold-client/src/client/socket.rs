@@ -22,6 +22,7 @@ pub(super) const RETAINED_BYTES: usize = 2 * READ_BYTES;
 const MAX_REPLY_BYTES: usize = 64 << 20;
 /// No request has this tag.
 const PROBE_TAG: u64 = 1 << 59;
+const TOKEN_TAG: u64 = PROBE_TAG + 1;
 
 pub(super) struct Socket {
     stream: Stream,
@@ -63,6 +64,14 @@ impl Socket {
         self.unanswered_probe_count += 1;
     }
 
+    /// Keeps the connection open once the node has revoked the token with which it was opened.
+    pub fn send_token(&mut self, token: &str) {
+        put_tag(&mut self.output, TOKEN_TAG, 3);
+        for word in ["CLIENT", "RENEW", token] {
+            self.output.put_bulk(word.as_bytes());
+        }
+    }
+
     pub fn has_unanswered_probe(&self) -> bool {
         self.unanswered_probe_count > 0
     }
@@ -99,6 +108,8 @@ impl Socket {
                     self.unanswered_probe_count = self.unanswered_probe_count.saturating_sub(1);
                     continue;
                 }
+                // After a refusal, the node closes the connection when it revokes the old token.
+                TaggedReply::Tagged(TOKEN_TAG, _) => continue,
                 TaggedReply::Tagged(tag, body) => (tag, body),
                 TaggedReply::Closing(text) => return Poll::Ready(Err(io::Error::other(text))),
             };

@@ -46,7 +46,7 @@ pub(super) async fn attach_reader(
     if purpose == Purpose::WriteLock {
         return Ok(Attachment::Writer(stream, permit));
     }
-    let mut session = SessionState::new(permit.get_id(), port);
+    let mut session = SessionState::new(&permit, port);
     session.grant_access(access);
     let socket = Socket::new(convert_unix_stream(stream)?, permit, None);
     Ok(Attachment::Reader(Box::new((socket, session))))
@@ -64,9 +64,9 @@ async fn exchange_messages(
     let mut request = AttachRequest([0; REQUEST_BYTES]);
     stream.read_exact(&mut request.0).await?;
     let transcript = Transcript::new(address, &challenge, request);
-    let Some((access, token)) =
-        port.credentials.find_proved_token(|it| transcript.proves_token(it))
-    else {
+    let proved_token =
+        port.credentials.find_proved_token(|it| transcript.proves_token(it), permit.get_grant());
+    let Some((access, token)) = proved_token else {
         let error = Error::Unauthorized("the token is wrong".into());
         send_reply(stream, &transcript.create_reply(None, Err(&error)), &[])?;
         return Err(io::Error::other(error));
@@ -115,7 +115,9 @@ async fn admit_reader(
             position.lsn, position.epoch_id.0
         )));
     }
-    permit.establish(PeerKind::Client).map_err(|full| Error::Unavailable(full.to_string()))
+    permit
+        .establish(PeerKind::for_client(access))
+        .map_err(|full| Error::Unavailable(full.to_string()))
 }
 
 /// Returns whether `position` belongs to the history of `log` (invariant 12).

@@ -16,7 +16,7 @@ use crate::arguments::{Keyword, TypedArguments, check_limit, reject_argument};
 use crate::commit::{check_commit_token, parse_commit};
 use crate::confirmation::Confirmation;
 use crate::control::ControlCommand;
-use crate::limits::{MAX_OPERATIONS, PRIVATE_BUFFER_BYTES, PRIVATE_WAITING_BYTES};
+use crate::limits::MAX_OPERATIONS;
 use crate::local_readers::ForwardedCommand;
 use crate::metrics::{Counter, RequestKind};
 use crate::port::PortState;
@@ -263,7 +263,9 @@ impl<'a> Session<'a> {
                             self.state.handshake.require_access(Access::ReadWrite)?;
                         }
                         let reply_bytes = command.get_max_reply_bytes();
-                        if !self.reserve_for_command(reply_bytes, output)? {
+                        if !self.reserve_for_command(reply_bytes, output)?
+                            || !self.reserve_for_wait(reply_bytes, output)?
+                        {
                             return Ok(Admission::Deferred);
                         }
                         let reply = command.execute(&port.compute);
@@ -272,6 +274,7 @@ impl<'a> Session<'a> {
                 }
             }
         }
+        self.memory.set_access(self.state.handshake.get_access());
         if self.tag.is_some() && output.len() > reply_start {
             let reply = output.split_off(reply_start);
             put_tag(self.tag, output);
@@ -283,7 +286,8 @@ impl<'a> Session<'a> {
     /// Returns false if the command must wait for this connection's earlier ones to free `bytes`.
     #[inline]
     fn reserve_for_command(&mut self, bytes: usize, output: &[u8]) -> Result<bool> {
-        let is_reserved = self.memory.try_reserve(output.len() + bytes + COMMAND_OVERHEAD_BYTES);
+        let bytes = output.len() + bytes + COMMAND_OVERHEAD_BYTES;
+        let is_reserved = self.memory.try_reserve(bytes, self.is_commit);
         self.check_reservation(is_reserved, output)
     }
 
@@ -296,10 +300,8 @@ impl<'a> Session<'a> {
     #[inline]
     fn try_reserve_for_wait(&mut self, bytes: usize) -> bool {
         let bytes = bytes + COMMAND_OVERHEAD_BYTES;
-        // Tagged commands that wait leave their connection room to receive and answer hits.
-        let is_large = self.tag.is_some() && self.memory.running_bytes > PRIVATE_WAITING_BYTES;
-        self.memory.try_reserve_waiting(bytes)
-            && (!is_large || self.memory.try_reserve(bytes + PRIVATE_BUFFER_BYTES))
+        self.memory.try_reserve_waiting(bytes, self.is_commit)
+            && (self.tag.is_none() || self.memory.try_reserve_headroom(bytes, self.is_commit))
     }
 
     /// Refuses a command that has no reservation, unless replies that precede its own can free some.
@@ -341,7 +343,10 @@ impl<'a> Session<'a> {
         let command = box_command(command, bytes, tag, start, is_loading_read);
         match tag {
             Some(_) => self.tagged.push(command),
-            None => self.ordered.push_back(command),
+            None => {
+                self.ordered.push_back(command);
+                self.max_ordered_count = self.max_ordered_count.max(self.ordered.len());
+            }
         }
     }
 }

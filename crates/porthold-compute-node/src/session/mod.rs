@@ -140,9 +140,9 @@ pub(crate) struct SessionState {
 }
 
 impl SessionState {
-    pub(crate) fn new(id: u64, port: &PortState) -> Self {
+    pub(crate) fn new(permit: &ConnectionPermit, port: &PortState) -> Self {
         Self {
-            handshake: Handshake::new(id, port),
+            handshake: Handshake::new(permit, port),
             is_inside_multi: false,
             session_lsn: Lsn(0),
             commit_order: CommitOrder::default(),
@@ -165,11 +165,15 @@ pub(crate) struct Session<'a> {
     /// The running commands. While `tagged` has any, `ordered` has at most a final error.
     ordered: FuturesOrdered<BoxFuture<'a, Completion>>,
     tagged: FuturesUnordered<BoxFuture<'a, Completion>>,
+    /// The most commands that `ordered` has had. It keeps room for the result of each.
+    max_ordered_count: usize,
     /// The running commands that wait only for pages.
     loading_read_count: usize,
     running_class: Class,
     /// The tag of the request that is being offered.
     tag: Option<u64>,
+    /// Whether that request, or the last one, is a commit, which may be inside `PRIMARY`.
+    is_commit: bool,
     /// Of this turn's untagged requests, and of its tagged ones.
     arrivals: [Arrival; 2],
     /// Set while input waits behind untagged commits.
@@ -185,22 +189,26 @@ pub(crate) struct Session<'a> {
 
 impl<'a> Session<'a> {
     pub(crate) fn new(state: SessionState, port: &'a PortState, counters: &'a LoopMetrics) -> Self {
+        let mut memory = SessionMemory::new(port);
+        memory.set_access(state.handshake.get_access());
         Self {
             port,
             counters,
             state,
             ordered: FuturesOrdered::new(),
             tagged: FuturesUnordered::new(),
+            max_ordered_count: 0,
             loading_read_count: 0,
             running_class: Class::Other,
             tag: None,
+            is_commit: false,
             arrivals: [Arrival { time: Instant::now(), delay_seconds: 0.0 }; 2],
             commit_backlog: None,
             is_deep_pipeline: false,
             confirmation: None,
             latest_reads: Vec::new(),
             immediate_reads: None,
-            memory: SessionMemory::new(port),
+            memory,
         }
     }
 
@@ -210,7 +218,33 @@ impl<'a> Session<'a> {
     }
 
     pub(crate) fn is_authenticated(&self) -> bool {
-        self.state.handshake.is_authenticated()
+        self.state.handshake.get_access().is_some()
+    }
+
+    pub(crate) fn is_read_only(&self) -> bool {
+        self.state.handshake.get_access() == Some(Access::ReadOnly)
+    }
+
+    /// Returns whether the request that starts with `arguments` is a commit. One whose name has not
+    /// arrived counts as the last request does.
+    pub(crate) fn expects_commit(&self, mut arguments: Arguments<'_>) -> bool {
+        match arguments.take_command() {
+            Ok(Some((_, name))) => is_commit_command(name),
+            _ => self.is_commit,
+        }
+    }
+
+    /// Returns the memory that the queue of untagged commands keeps beyond what they have reserved.
+    #[inline]
+    pub(crate) fn measure_spare_queue(&self) -> usize {
+        (self.max_ordered_count - self.ordered.len()) * size_of::<Completion>()
+    }
+
+    /// Frees what [`Self::measure_spare_queue`] counts, if no untagged command runs.
+    pub(crate) fn free_spare_queue(&mut self) {
+        if self.ordered.is_empty() {
+            (self.ordered, self.max_ordered_count) = (FuturesOrdered::new(), 0);
+        }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -225,6 +259,11 @@ impl<'a> Session<'a> {
     /// Returns whether the running commands are all tagged reads that wait for pages.
     pub(crate) fn has_only_loading_reads(&self) -> bool {
         self.loading_read_count > 0 && self.loading_read_count == self.tagged.len()
+    }
+
+    /// Returns whether untagged reads are running.
+    pub(crate) fn has_ordered_reads(&self) -> bool {
+        self.running_class == Class::Read && !self.ordered.is_empty()
     }
 
     /// Returns whether the last command that started had a tag.
@@ -327,6 +366,7 @@ impl<'a> Session<'a> {
             () => Class::Other,
         };
         let running_class = if tag.is_some() { Class::Tagged } else { class };
+        self.is_commit = is_commit_command(name);
         if !self.is_idle() && !self.try_overlap(running_class) {
             self.is_deep_pipeline |= [running_class, self.running_class] == [Class::Commit; 2];
             return Admission::Deferred;
@@ -384,8 +424,8 @@ impl<'a> Session<'a> {
             Class::Read | Class::Commit => {
                 self.ordered.len() < MAX_RUNNING_COMMANDS
                     && self.memory.running_bytes < MAX_RUNNING_BYTES
-                    && self.memory.try_reserve(COMMAND_OVERHEAD_BYTES)
-                    && self.memory.try_reserve_waiting(COMMAND_OVERHEAD_BYTES)
+                    && self.memory.try_reserve(COMMAND_OVERHEAD_BYTES, self.is_commit)
+                    && self.memory.try_reserve_waiting(COMMAND_OVERHEAD_BYTES, self.is_commit)
             }
         }
     }
@@ -405,8 +445,8 @@ impl<'a> Session<'a> {
         let reply_start = scratch.output.len();
         let admission = (!self.is_authenticated())
             .then(|| self.offer_request(arguments.clone(), request_bytes, is_pipelined, scratch));
-        if self.is_authenticated()
-            && let Err(full) = permit.establish(PeerKind::Client)
+        if let Some(access) = self.state.handshake.get_access()
+            && let Err(full) = permit.establish(PeerKind::for_client(access))
         {
             scratch.output.truncate(reply_start);
             scratch.output.put_line(b'-', &format!("{PORT_FULL} {full}"));
@@ -551,6 +591,11 @@ impl<'a> Session<'a> {
         put_tag(tag, output);
         output.put_error(error);
     }
+}
+
+#[inline]
+fn is_commit_command(name: &[u8]) -> bool {
+    name.eq_ignore_ascii_case(b"TXN.COMMIT") || name.eq_ignore_ascii_case(b"PRIMARY")
 }
 
 /// Appends what precedes the reply to a request with `tag`.

@@ -57,6 +57,7 @@ impl Session<'_> {
             self.port.compute.cache().snapshot().prefetch_frames(&batch.slices);
         }
         let page_count = self.port.compute.config().page_count;
+        self.is_commit = false;
         let mut offset = 0;
         for index in 0..batch.reads.len() {
             if scratch.output.len() >= TURN_OUTPUT_BYTES {

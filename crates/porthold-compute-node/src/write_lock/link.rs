@@ -7,11 +7,12 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, SelectAll};
 use porthold_core::{Error, MAX_COMMIT_TICKET_COUNT};
-use porthold_net::FramedConnection;
+use porthold_net::{Credentials, FramedConnection, RELOAD_INTERVAL};
 use porthold_protocol::frame::{FrameCodec, begin_frame, end_frame};
 use porthold_protocol::write_lock::{LockReply, MAX_REPLY_BYTES};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
 use tokio_util::codec::FramedRead;
 
 /// Further requests wait in their socket.
@@ -52,12 +53,15 @@ pub(super) enum Side<'a> {
 /// Carries many links over `connection`, until it fails.
 ///
 /// Each frame starts with a `u64` that the replica numbers its writers with, and which alone ends
-/// that writer's link. A first byte of [`OPEN`] after it starts one.
+/// that writer's link. A first byte of [`OPEN`] after it starts one. A frame with [`TOKEN_NUMBER`]
+/// has the replica's token, so that a rotation ends no writer's hold.
 pub(super) async fn share_connection(
     connection: FramedConnection,
     side: Side<'_>,
+    credentials: &Credentials,
 ) -> io::Result<()> {
     let parts = connection.into_parts();
+    let grant = parts.io.get_grant();
     let (input, mut output) = tokio::io::split(parts.io);
     let codec = FrameCodec { max_body_bytes: MAX_REPLY_BYTES + size_of::<u64>() };
     let mut input = FramedRead::new(input, codec);
@@ -73,6 +77,9 @@ pub(super) async fn share_connection(
             let number = body.try_get_u64_le().map_err(io::Error::other)?;
             let sender = senders.lock().get(&number).cloned();
             match (sender, accept_writer) {
+                (None, Some(_)) if number == TOKEN_NUMBER => {
+                    credentials.authenticate_connection(Some(&body), &grant);
+                }
                 (None, Some(accept_writer)) if body[..] == [OPEN] => {
                     let Link { sender, receiver } = accept_writer();
                     senders.lock().insert(number, sender);
@@ -94,6 +101,10 @@ pub(super) async fn share_connection(
     let send_frames = async {
         let (mut messages, mut buffer) = (SelectAll::new(), bytes::BytesMut::new());
         let mut writer_count = 0;
+        let mut token_timer = tokio::time::interval(RELOAD_INTERVAL / 4);
+        token_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut sent_token = None;
+        let sends_token = accept_writer.is_none() && credentials.get_token().is_some();
         loop {
             let new_link = async { new_links.as_mut()?.next().await };
             let (number, body) = tokio::select! {
@@ -107,6 +118,14 @@ pub(super) async fn share_connection(
                     senders.lock().insert(writer_count, sender);
                     messages.push(list_messages(writer_count, receiver));
                     (writer_count, Bytes::from_static(&[OPEN]))
+                }
+                _ = token_timer.tick(), if sends_token => {
+                    let token = credentials.get_token();
+                    if token == sent_token {
+                        continue;
+                    }
+                    sent_token.clone_from(&token);
+                    (TOKEN_NUMBER, token.unwrap_or_default().into())
                 }
                 Some(message) = messages.next() => message,
             };
@@ -130,6 +149,8 @@ pub(super) async fn share_connection(
 
 /// No message of the write lock is of this kind.
 const OPEN: u8 = 0;
+/// Writers are numbered from 1. A primary of release 0.5.0 ignores these frames.
+const TOKEN_NUMBER: u64 = 0;
 
 /// Returns the messages of the writer `number`, and then an empty one.
 fn list_messages(

@@ -111,14 +111,14 @@ impl LockService {
     ) -> io::Result<()> {
         let (socket, state) = (socket.into_std()?, self.start_thread()?);
         state.runtime.clone().spawn(async move {
-            let _permit = permit;
             let (writer_end, node_end) = Link::create_pair();
             if state.compute.get_status().is_primary {
                 state.spawn_session(node_end, false);
             } else {
                 state.forwarded_writers.send(node_end).await.map_err(io::Error::other)?;
             }
-            connect_socket(UnixStream::from_std(socket)?, writer_end, &state.contention).await
+            let copy = connect_socket(UnixStream::from_std(socket)?, writer_end, &state.contention);
+            permit.run_until_evicted(copy).await.unwrap_or(Ok(()))
         });
         Ok(())
     }
@@ -153,7 +153,12 @@ impl State {
             self.spawn_session(node_end, true);
             writer_end
         };
-        let result = share_connection(connection, Side::Primary(&accept_writer)).await;
+        let result = share_connection(
+            connection,
+            Side::Primary(&accept_writer),
+            self.transport.credentials(),
+        )
+        .await;
         tracing::debug!(?result, "the connection of a replica's writers ended");
     }
 
@@ -170,7 +175,7 @@ impl State {
                     let later_links = stream::poll_fn(|context| links.poll_recv(context));
                     let side = Side::Replica(stream::iter([first_link]).chain(later_links).boxed());
                     tokio::select! {
-                        result = share_connection(connection, side) => {
+                        result = share_connection(connection, side, self.transport.credentials()) => {
                             tracing::debug!(?result, "the connection to the write lock ended");
                         }
                         () = self.wait_for_next_epoch(epoch) => {}

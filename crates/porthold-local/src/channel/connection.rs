@@ -33,6 +33,8 @@ impl Channel {
         }
         if matches!(cause, Error::Diverged(_)) {
             self.divergence = Some(cause.clone());
+        }
+        if matches!(cause, Error::Diverged(_) | Error::Unauthorized(_)) {
             self.view.detach_cache();
         }
         self.reconnect_at = Instant::now() + draw_backoff(self.link_failure_count);

@@ -44,6 +44,8 @@ pub(super) struct Channel {
     pub target: Arc<Target>,
     pub view: View,
     transport: Transport,
+    /// The target's token when the current connection began.
+    token: String,
     /// The connections since the primary last answered, and why the last one ended.
     failure_count: u32,
     pub last_error: Option<Error>,
@@ -63,6 +65,7 @@ impl Channel {
             target,
             view,
             transport: Transport::Closed(Instant::now()),
+            token: String::new(),
             failure_count: 0,
             last_error: None,
             claim: Claim::None,
@@ -105,6 +108,13 @@ impl Channel {
 
     /// Joins the queue, if there is a connection.
     pub fn request_lock(&mut self, needs_reply: bool) {
+        // Between two holds, a new connection costs no transaction, as the old token's revocation would.
+        if self.get_connection().is_some()
+            && self.queries.values().all(|query| query.result.is_some())
+            && self.token != self.target.get_token()
+        {
+            return self.close_connection(describe_loss("the token has changed"));
+        }
         let Some(connection) = self.get_connection() else { return };
         connection.replace_activity(Activity::Active);
         if let Err(error) = connection.start_heartbeats() {
@@ -175,6 +185,7 @@ impl Channel {
             Transport::Closed(_) => {
                 let link = Link::connect(&self.target)
                     .map_err(|error| self.target.check_cluster_file().err().unwrap_or(error))?;
+                self.token = self.target.get_token();
                 self.transport = Transport::Connecting(link);
             }
             Transport::Connecting(link) => {

@@ -1,6 +1,7 @@
 //! A cluster's tokens and TLS certificates.
 
 mod certificates;
+mod grant;
 mod secrets;
 mod store;
 #[cfg(test)]
@@ -18,11 +19,11 @@ use porthold_config::{ClusterConfig, NodeConfig, split_address};
 use porthold_core::metrics::{Registry, Series};
 use porthold_core::{Error, Result};
 use rustls::ServerConfig;
-use subtle::ConstantTimeEq;
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::timeout;
 
 use self::certificates::parse_server_name;
+pub use self::grant::Grant;
 use self::secrets::{Location, Secrets};
 pub use self::store::RELOAD_INTERVAL;
 use self::store::SecretStore;
@@ -163,8 +164,8 @@ impl Credentials {
         read(&self.store.as_ref()?.get_secrets())
     }
 
-    /// Reads the files again, for this value and its clones. Open connections are not affected.
-    /// On a node, it blocks while the files are changing.
+    /// Reads the files again, for this value and its clones. On a node, it revokes the [`Grant`] of
+    /// each token that is gone, and blocks while the files are changing.
     ///
     /// # Errors
     ///
@@ -228,30 +229,28 @@ impl Credentials {
             return Some(Access::ReadWrite);
         }
         let token = token?;
-        self.read_secrets(|secrets| {
-            let matched =
-                secrets.tokens.iter().find(|(_, known)| known.as_bytes().ct_eq(token).into());
-            matched.map(|(access, _)| *access)
-        })
+        self.read_secrets(|secrets| secrets.find_access(token))
     }
 
-    /// Returns the token that `is_proved` accepts, and its access. Without tokens, it is offered the
-    /// empty one, which has full access.
-    pub fn find_proved_token(&self, is_proved: impl Fn(&str) -> bool) -> Option<(Access, String)> {
+    /// Returns the token that `is_proved` accepts, and its access, and records them in `grant`. Without
+    /// tokens, it is offered the empty one, which has full access.
+    pub fn find_proved_token(
+        &self,
+        is_proved: impl Fn(&str) -> bool,
+        grant: &Grant,
+    ) -> Option<(Access, String)> {
         if self.store.is_none() {
             return is_proved("").then(|| (Access::ReadWrite, String::new()));
         }
-        self.read_secrets(|secrets| {
+        let (_, token) = self.read_secrets(|secrets| {
             secrets.tokens.iter().find(|(_, token)| is_proved(token)).cloned()
-        })
+        })?;
+        Some((self.authenticate_connection(Some(token.as_bytes()), grant)?, token))
     }
 
     /// Returns the access that the value of an HTTP `authorization` header grants.
     pub fn authenticate_header(&self, header: Option<&[u8]>) -> Option<Access> {
-        // The scheme is case-insensitive, and any number of spaces follows it (RFC 9110, 11.1 and 11.4).
-        let parts = header.and_then(|header| header.split_first_chunk::<7>());
-        let parts = parts.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"Bearer "));
-        self.authenticate(parts.map(|(_, token)| token.trim_ascii_start()))
+        self.authenticate(header.and_then(parse_bearer_token))
     }
 
     /// Connects to `address`: `host:port`, with TLS if the cluster uses it, or the absolute path of a
@@ -294,4 +293,11 @@ impl Credentials {
         };
         timeout(HANDSHAKE_TIMEOUT, connect).await?
     }
+}
+
+/// Returns the token in the value of an HTTP `authorization` header.
+pub(crate) fn parse_bearer_token(header: &[u8]) -> Option<&[u8]> {
+    // The scheme is case-insensitive, and any number of spaces follows it (RFC 9110, 11.1 and 11.4).
+    let (scheme, token) = header.split_first_chunk::<7>()?;
+    scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii_start())
 }

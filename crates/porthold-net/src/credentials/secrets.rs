@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use porthold_core::{Error, Result};
 use rustls::{ClientConfig, ServerConfig};
+use subtle::ConstantTimeEq;
 
 use super::certificates::{Certificates, ParseResult, build_connector};
 use super::tokens::{parse_accepted_tokens, parse_token_file};
@@ -33,6 +34,13 @@ pub(super) struct Secrets {
     pub acceptor: Option<Arc<ServerConfig>>,
     /// Of a node's certificate files, in seconds since 1970.
     pub expiries: Vec<(&'static str, i64)>,
+}
+
+impl Secrets {
+    pub(super) fn find_access(&self, token: &[u8]) -> Option<Access> {
+        let matched = self.tokens.iter().find(|(_, known)| known.as_bytes().ct_eq(token).into());
+        matched.map(|(access, _)| *access)
+    }
 }
 
 impl Location {

@@ -1,6 +1,6 @@
 //! Keeps a process's secrets equal to its files. See `journal/design/credential-rotation.md`.
 //!
-//! It takes no lock, because an attached reader may fork.
+//! A client's takes no lock, because an attached reader may fork.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use arc_swap::{ArcSwap, Guard};
 use porthold_core::Result;
 
+use super::grant::GrantTable;
 use super::secrets::{Files, Location, Secrets};
 
 /// How long a process may use files that have been replaced.
@@ -25,6 +26,7 @@ pub(super) struct SecretStore {
     /// When the last reload began, since `created_at`.
     reloaded_at_ms: AtomicU64,
     pub has_reload_failed: AtomicBool,
+    pub grants: GrantTable,
 }
 
 impl SecretStore {
@@ -37,6 +39,7 @@ impl SecretStore {
             created_at,
             reloaded_at_ms: 0.into(),
             has_reload_failed: false.into(),
+            grants: GrantTable::default(),
         })
     }
 
@@ -60,6 +63,9 @@ impl SecretStore {
                 self.location.check_truncation(&self.current.load(), &secrets)?;
                 self.current.store(secrets.into());
                 tracing::info!(%directory, "loaded new credentials");
+                if self.location.node_hosts.is_some() {
+                    self.grants.revoke_grants(|token| self.current.load().find_access(token));
+                }
             }
             Ok(())
         });

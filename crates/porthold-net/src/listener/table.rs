@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::memory::{MemoryBudget, Share};
 use crate::negotiation::OutdatedConnection;
-use crate::{MemoryAccount, MemoryCharge, MemoryLimits};
+use crate::{Access, Grant, MemoryAccount, MemoryCharge, MemoryLimits};
 
 /// A full port evicts no younger connection, so a burst of real clients does not evict itself.
 const MIN_EVICTION_AGE: Duration = Duration::from_millis(100);
@@ -31,6 +31,8 @@ pub struct ConnectionLimits {
     capacity: usize,
     max_established: usize,
     max_clients: usize,
+    /// Readers leave this fraction of `max_clients` to the other clients.
+    writer_divisor: usize,
     memory: Option<MemoryLimits>,
 }
 
@@ -44,7 +46,13 @@ impl ConnectionLimits {
     pub fn new(capacity: usize) -> Self {
         assert!(capacity >= 4, "capacity={capacity} is below 4");
         let max_established = capacity - (capacity / 8).max(3);
-        Self { capacity, max_established, max_clients: max_established, memory: None }
+        Self {
+            capacity,
+            max_established,
+            max_clients: max_established,
+            writer_divisor: 2,
+            memory: None,
+        }
     }
 
     /// Gives the connections accounts within `limits`. By default, an account has no limit.
@@ -57,6 +65,11 @@ impl ConnectionLimits {
         Self { max_clients: max_clients.min(self.max_clients), ..self }
     }
 
+    /// Reserves one in `divisor` of the clients' connections for the read-write token, instead of half.
+    pub fn reserve_for_writers(self, divisor: usize) -> Self {
+        Self { writer_divisor: divisor, ..self }
+    }
+
     /// Evictions start above this many connections, so that accepting overlaps with closing.
     fn get_eviction_threshold(self) -> usize {
         self.capacity - (self.capacity - self.max_established).div_ceil(4)
@@ -66,13 +79,23 @@ impl ConnectionLimits {
 /// Who is at the other end of an established connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeerKind {
-    /// A client with the read-only token. These get half of the clients' connections, so that they
+    /// A client with the read-only token. These get a part of the clients' connections, so that they
     /// never keep out a writer.
     Reader,
     /// Any other program but a node.
     Client,
     /// A node of the cluster, which may also use the descriptors that clients cannot.
     Node,
+}
+
+impl PeerKind {
+    /// Returns the kind of a client with `access`.
+    pub fn for_client(access: Access) -> Self {
+        match access {
+            Access::ReadOnly => Self::Reader,
+            Access::ReadWrite => Self::Client,
+        }
+    }
 }
 
 /// The refusal to establish a connection.
@@ -292,6 +315,7 @@ impl ConnectionTable {
             outdated: OnceLock::new(),
             account,
             buffers: buffers.into(),
+            grant: Grant::default(),
         }
     }
 }
@@ -305,6 +329,7 @@ pub struct ConnectionPermit {
     outdated: OnceLock<OutdatedConnection>,
     account: MemoryAccount,
     buffers: Mutex<MemoryCharge>,
+    grant: Grant,
 }
 
 impl ConnectionPermit {
@@ -328,6 +353,20 @@ impl ConnectionPermit {
     /// Charges `bytes` for as long as the connection is open.
     pub(crate) fn charge_buffers(&self, bytes: usize) -> porthold_core::Result<()> {
         self.buffers.lock().add_bytes(bytes)
+    }
+
+    /// Replaces every earlier charge for the connection's own buffers by `bytes`.
+    ///
+    /// # Errors
+    ///
+    /// As [`MemoryCharge::resize`].
+    pub fn resize_buffer_charge(&self, bytes: usize) -> porthold_core::Result<()> {
+        self.buffers.lock().resize(bytes)
+    }
+
+    /// Returns the grant whose revocation evicts the connection.
+    pub fn get_grant(&self) -> &Grant {
+        &self.grant
     }
 
     /// Returns whether [`Self::establish`] has succeeded.
@@ -359,7 +398,7 @@ impl ConnectionPermit {
             return Ok(());
         }
         let (is_reader, is_client) = (phase == ESTABLISHED_READER, phase != ESTABLISHED_NODE);
-        let max_readers = limits.max_clients.div_ceil(2);
+        let max_readers = limits.max_clients - limits.max_clients / limits.writer_divisor;
         if is_reader && state.reader_count >= max_readers {
             state.refused_total += 1;
             return Err(PortFull { max_connections: max_readers });
@@ -400,7 +439,9 @@ impl ConnectionPermit {
 
     /// Is ready once the connection is evicted, and its owner must close it. One waker is kept.
     pub fn poll_eviction(&self, context: &mut Context<'_>) -> Poll<()> {
-        if self.account.poll_closed(context).is_ready() {
+        if self.account.poll_closed(context).is_ready()
+            || self.grant.poll_revocation(context).is_ready()
+        {
             return Poll::Ready(());
         } else if self.is_established() {
             return Poll::Pending;

@@ -42,6 +42,13 @@ impl MemoryLimits {
         read_write_bytes: 256 << 20,
     };
 
+    /// For a compute's client port. The first share fits 10,000 clients that wait for a TLS handshake.
+    pub const CLIENT_PORT: Self = Self {
+        unauthenticated_bytes: 128 << 20,
+        read_only_bytes: 128 << 20,
+        read_write_bytes: 512 << 20,
+    };
+
     /// For the admin port of any node.
     pub const ADMIN_PORT: Self = Self {
         unauthenticated_bytes: 16 << 20,

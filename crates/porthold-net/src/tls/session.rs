@@ -106,6 +106,14 @@ impl TlsSession {
         !self.plaintext.is_empty() || self.has_peer_closed || self.failure.is_some()
     }
 
+    /// Returns the memory of the records that are partly received, unread or unsent.
+    pub fn measure_buffers(&self) -> usize {
+        // The unread part of a record keeps all of it.
+        let plaintext_bytes = self.plaintext.len().next_multiple_of(MAX_PLAINTEXT_BYTES);
+        let input_bytes = self.partial_record.capacity() + self.partial_message.capacity();
+        plaintext_bytes + input_bytes + self.output.iter().map(Bytes::len).sum::<usize>()
+    }
+
     /// Returns whether the socket has accepted every record.
     pub fn is_flushed(&self) -> bool {
         self.output.is_empty()

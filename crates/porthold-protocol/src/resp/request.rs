@@ -117,6 +117,17 @@ impl RequestParser {
         self.offset == 0
     }
 
+    /// Returns the complete arguments so far of the request at the start of `input`.
+    pub fn get_parsed_arguments<'a>(&'a self, input: &'a [u8]) -> Arguments<'a> {
+        Arguments { request: input, spans: self.spans.iter() }
+    }
+
+    /// Returns the memory that the parser holds.
+    #[inline]
+    pub fn measure_memory(&self) -> usize {
+        self.spans.capacity() * size_of::<Span>()
+    }
+
     /// Prepares for the next request.
     #[inline]
     pub fn reset(&mut self) {

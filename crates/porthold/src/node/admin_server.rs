@@ -149,6 +149,7 @@ impl AdminServer {
             .route_layer(from_fn(require_version))
             .route("/status", get(get_status).layer(from_fn(charge_response)))
             .route("/cluster", get(get_cluster).layer(from_fn(charge_response)))
+            .route("/computes", get(list_running_computes))
             .route("/metrics", get(get_metrics).layer(from_fn(charge_response)))
             .route_layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
             .route_layer(from_fn_with_state(self.clone(), establish_connection))
@@ -381,6 +382,10 @@ async fn get_status(State(server): Server) -> Json<ProcessStatus> {
 
 async fn get_cluster(State(server): Server) -> Json<ClusterConfig> {
     Json(server.cluster.borrow().clone())
+}
+
+async fn list_running_computes(State(server): Server) -> Json<Vec<NodeConfig>> {
+    Json(server.role.list_running_computes())
 }
 
 async fn get_metrics(State(server): Server) -> impl IntoResponse {

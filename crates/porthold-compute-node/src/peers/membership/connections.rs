@@ -179,7 +179,12 @@ impl Membership {
             };
             if now >= next_listing_at {
                 next_listing_at = now + LISTING_INTERVAL;
-                announcement.computes = self.directory.lock().list_contacted_computes(now);
+                announcement.computes = self
+                    .directory
+                    .lock()
+                    .list_contacted_computes(now)
+                    .map(ComputeAddress::from)
+                    .collect();
             }
             send_message(&mut connection, &announcement).await?;
             if unsent_list.is_none() && new_list.is_none() {

@@ -108,6 +108,11 @@ impl Membership {
         self.directory.lock().list_computes()
     }
 
+    /// Returns the computes with which there was recent contact.
+    pub(crate) fn list_running_computes(&self) -> Vec<NodeConfig> {
+        self.directory.lock().list_contacted_computes(Instant::now()).cloned().collect()
+    }
+
     /// Applies the nodes of the cluster file after a reload.
     pub(crate) fn set_nodes(&self, nodes: &[NodeConfig]) {
         self.update_directory(|directory| directory.set_file_nodes(nodes));
