@@ -33,12 +33,13 @@ GROUPS = ["shared", "exclusive"]
 FRAMEWORKS = ["django==5.2.*", "gunicorn[gevent]==27.*", "sqlalchemy==2.*"]
 # A script's processes and shared memory end with its namespaces.
 UNSHARE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c"]
-SET_UP = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?'
+SET_UP = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 3; "$@"; exit $?'
 
 
 class Result(NamedTuple):
     is_expected: bool
     duration_s: float
+    has_missed_trigger: bool = False
 
 
 def find_script(name: str) -> Path:
@@ -105,21 +106,24 @@ def is_expected_result(status: int | None, output: str, failure_pattern: str | N
     return status == 1 and "Traceback" not in output and bool(re.search(failure_pattern, output))
 
 
-def has_missed_trigger(source: str, status: int | None, output: str) -> bool:
-    r"""Returns whether an open script with `source` may miss its bug's trigger, and did.
+def has_missed_trigger(script: Path, status: int | None, output: str) -> bool:
+    """Returns whether the open `script` may miss its bug's trigger, and did."""
+    if not re.search(r"^# trigger: depends on timing$", script.read_text(), re.MULTILINE):
+        return False
+    return status in (0, 2) or (status == 1 and has_failed_own_assertion(script.name, output))
 
-    >>> source = "# trigger: depends on timing\n"
-    >>> [has_missed_trigger(source, status, "") for status in (0, 1, 2, None)]
-    [True, False, True, False]
-    >>> [has_missed_trigger(source, 1, f"{kind}: x") for kind in ("AssertionError", "NameError")]
-    [True, False]
-    >>> has_missed_trigger("import os", 0, "")
+
+def has_failed_own_assertion(file_name: str, output: str) -> bool:
+    r"""Returns whether `output` has an `AssertionError` from `file_name`, and not from a fixture.
+
+    >>> output = '  File "/a/bug.py", line 1\n  File "/a/cluster.py", line 2\nAssertionError: x'
+    >>> [has_failed_own_assertion(name, output) for name in ("bug.py", "cluster.py")]
+    [False, True]
+    >>> has_failed_own_assertion("cluster.py", output.replace("Assertion", "Name"))
     False
     """
-    if not re.search(r"^# trigger: depends on timing$", source, re.MULTILINE):
-        return False
-    has_failed_set_up = bool(re.search(r"^AssertionError\b", output, re.MULTILINE))
-    return status in (0, 2) or (status == 1 and has_failed_set_up)
+    file_names = re.findall(r'^  File ".*/(.+)", line', output, re.MULTILINE)
+    return file_names[-1:] == [file_name] and "\nAssertionError" in output
 
 
 def parse_exclusive_core_count(source: str) -> int:
@@ -199,9 +203,9 @@ def run_script(
         output = output_file.read().decode(errors="replace").strip()
     duration_s = time.monotonic() - start
     summary = f"{script.stem} ({duration_s:.0f} s)"
-    if failure_pattern is not None and has_missed_trigger(script.read_text(), status, output):
+    if failure_pattern is not None and has_missed_trigger(script, status, output):
         print(f"missed trigger {summary}:", output.rpartition("\n")[2][:200], flush=True)
-        return Result(True, duration_s)
+        return Result(True, duration_s, has_missed_trigger=True)
     if not is_expected_result(status, output, failure_pattern):
         print(f"FAILED {summary}: {status=}, {failure_pattern=}\n{output[-3000:]}", flush=True)
         return Result(False, duration_s)
@@ -245,7 +249,9 @@ def main() -> None:
     if arguments.record_durations:
         write_durations(results)
     failure_count = sum(not result.is_expected for result in results.values())
-    print(f"bugs: {len(results) - failure_count} passed, {failure_count} failed")
+    missed_count = sum(result.has_missed_trigger for result in results.values())
+    passed_count = len(results) - failure_count - missed_count
+    print(f"bugs: {passed_count} passed, {failure_count} failed, {missed_count} skipped")
     sys.exit(failure_count > 0)
 
 

@@ -25,8 +25,8 @@ use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
 use crate::shared::Shared;
 use crate::storage::{
-    Directory, ManifestFile, RestartRecord, load_storage, read_manifest, start_marker_thread,
-    start_segment_threads,
+    Directory, ManifestFile, RestartRecord, is_copy_unfinished, load_storage, read_manifest,
+    start_marker_thread, start_segment_threads,
 };
 use crate::{LogOptions, consensus, index, service};
 
@@ -161,7 +161,16 @@ fn open_manifest(
 ) -> Result<(LogManifest, Option<Incarnation>)> {
     let mut manifest = LogManifest { incarnation, ..LogManifest::default() };
     match read_manifest(directory)? {
-        Some(saved) if saved.incarnation == incarnation => return Ok((saved, None)),
+        Some(mut saved) if saved.incarnation == incarnation => {
+            if is_copy_unfinished(directory, &saved)? {
+                tracing::warn!(
+                    "the file `synced` is missing or older than the copied manifest, so the disk counts \
+                     as lost. If the copy is complete and needed, restore the log from it"
+                );
+                saved.set_condition(LogDiskCondition::Rebuilding);
+            }
+            return Ok((saved, None));
+        }
         // A damaged manifest names no incarnation.
         Some(saved) if saved == LogManifest::default() => return Ok((manifest, None)),
         Some(saved) => return Ok((manifest, Some(Incarnation(saved.incarnation)))),

@@ -11,19 +11,20 @@ use porthold_config::NodeConfig;
 pub(crate) struct PageCopies(Mutex<BTreeMap<String, u32>>);
 
 impl PageCopies {
-    /// Adds the page nodes among `nodes`.
+    /// Adds the unknown page nodes among `nodes`.
     pub fn add_nodes(&self, nodes: &[NodeConfig]) {
+        let mut shards = self.0.lock();
         for node in nodes {
-            self.register_copy(&node.name, node.shard);
+            if let Some(shard) = node.shard {
+                shards.entry(node.name.clone()).or_insert(shard);
+            }
         }
     }
 
-    /// Returns the shard of the node `name`. An unknown node is added if `shard` is set.
+    /// Returns the shard of the node `name`. The `shard` that it reports replaces any other.
     pub fn register_copy(&self, name: &str, shard: Option<u32>) -> Option<u32> {
         let mut shards = self.0.lock();
-        if let Some(shard) = shard
-            && !shards.contains_key(name)
-        {
+        if let Some(shard) = shard {
             shards.insert(name.into(), shard);
         }
         shards.get(name).copied()

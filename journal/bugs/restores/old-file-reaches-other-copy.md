@@ -7,6 +7,10 @@
 - **Test:** `tests/bugs/fixed/old_two_address_copy_commits_to_original.py`, `restore_without_an_incarnation_waits_until_it_is_converted`, and the `upgrade` tests on the fixtures of versions 1 to 4.
 - **Cost:** One line in each old cluster file. A cluster that 0.4.0 or earlier restored stops once.
 
+The first version ignored the field in which a 0.5.0 caller presents its addresses, so such a caller of a copy committed to its upgraded original. A tester showed that with
+the released binary (`manual/released_copy_commits_to_upgraded_original.py`). The log now refuses that caller (`refuses_a_released_client_whose_file_has_no_incarnation`), which costs
+one more rolling restart. `porthold up` also wrote incarnation 0 for a restored cluster with one lost disk, and now names the remedy instead.
+
 A disk that was saved from such a copy before its conversion still keeps its original `loading` (`old_copy_disk_stops_original`). Counting it as lost was rejected:
 the same three disks result when a restored cluster gets two disks from before its restore, and the log would then drop every commit since.
 A copy that skips `new-incarnation` is the original byte for byte, so nothing can tell them apart.

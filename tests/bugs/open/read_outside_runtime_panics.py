@@ -4,7 +4,6 @@ With two ready replicas, a keyless read arms a timer for its hedge. So a program
 when a replica is added. The control has one replica.
 """
 
-# trigger: depends on timing
 import os
 import subprocess
 import sys

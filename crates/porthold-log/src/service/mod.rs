@@ -108,6 +108,11 @@ impl LogService {
                 let expected = shared.cluster.format_parameters();
                 porthold_config::compare_parameters(&parameters, &expected, "the log service")?;
             }
+            if request.old_file.is_some() {
+                let reason = "the caller started with a cluster file that has no incarnation: \
+                    convert that file, and restart the caller";
+                return Err(Error::Unavailable(reason.into()));
+            }
             incarnation = request.incarnation.or(incarnation);
             if let Err(error) = shared.check_incarnation(incarnation.unwrap_or_default()) {
                 // The observation can only raise the end of the gap, whichever log it is from.

@@ -81,6 +81,18 @@ pub(crate) fn load_storage(directory: Directory, mut manifest: LogManifest) -> R
     Ok(Storage { directory, is_copy, loaded_end, manifest, restart_record, table })
 }
 
+/// Returns whether `manifest` has been copied into `directory`, and the marker that belongs to it has not.
+/// The segments may then be incomplete too, although they reach the manifest's position.
+pub(crate) fn is_copy_unfinished(directory: &Directory, manifest: &LogManifest) -> Result<bool> {
+    if manifest.start_id == 0 || !is_manifest_copied(directory, manifest) {
+        return Ok(false);
+    }
+    // An installed snapshot moves the manifest's position, and not the marker.
+    let has_frames = manifest.synced_position > manifest.start_position;
+    let min_position = Position(if has_frames { manifest.synced_position } else { 0 });
+    Ok(read_synced_marker(directory)? < Some(min_position))
+}
+
 impl Storage {
     /// Adds `restart_record`, after comparing it with the loaded disk.
     pub fn with_restart_record(self, restart_record: RestartRecord) -> Self {
@@ -98,10 +110,9 @@ impl Storage {
         let Some(manifest) = read_manifest(&self.directory)?.filter(is_intact) else {
             return Ok(None);
         };
-        // A copy into this directory may not have reached the marker yet, or replaced an older one.
-        let is_copy = is_manifest_copied(&self.directory, &manifest);
-        let min_position = Position(if is_copy { manifest.synced_position } else { 0 });
-        if manifest.start_id != 0 && read_synced_marker(&self.directory)? < Some(min_position) {
+        // A file system without creation times shows no copy.
+        let lacks_marker = manifest.start_id != 0 && read_synced_marker(&self.directory)?.is_none();
+        if lacks_marker || is_copy_unfinished(&self.directory, &manifest)? {
             return Ok(None);
         }
         let loaded = load_storage(self.directory.clone(), manifest)?;

@@ -27,7 +27,7 @@ pub(crate) use self::commit_ids::{
 pub(crate) use self::directory::{Directory, describe_io};
 pub(crate) use self::entry_table::EntryTable;
 pub(crate) use self::frame::Position;
-pub(crate) use self::load::load_storage;
+pub(crate) use self::load::{is_copy_unfinished, load_storage};
 pub(crate) use self::manifest::{ManifestFile, PinnedSnapshot, read_manifest};
 pub(crate) use self::read::{MIN_SHARED_BYTES, ReadPlan, join_payloads};
 pub(crate) use self::restart_record::RestartRecord;

@@ -3,6 +3,10 @@
 use std::path::PathBuf;
 
 use porthold_core::{Error, Incarnation, LogService, Lsn};
+use porthold_net::Transport;
+use porthold_protocol::log_codec::{PacketReader, split_packets};
+use porthold_protocol::wire::log_client::LogClient as LogStub;
+use porthold_protocol::wire::{LogMethod, LogRequest, LogStatusReply};
 use tokio::time::sleep;
 
 use crate::cluster::{
@@ -127,6 +131,30 @@ async fn restore_without_an_incarnation_waits_until_it_is_converted() {
     create_incarnation(&mut cluster);
     restart_with_marks(&mut cluster, 1 << 41).await;
     check_reads(&cluster.connect("reader"), &commits).await;
+}
+
+#[tokio::test]
+async fn refuses_a_released_client_whose_file_has_no_incarnation() {
+    let cluster =
+        TestCluster::start_with(|it| it.config.incarnation = Some(Incarnation::default())).await;
+    write_commits(&cluster, 1).await;
+    let leader = cluster.find_leader().await;
+    let (database, config) = (cluster.config.database, cluster.create_config(leader));
+    for old_file in [None, Some(Default::default())] {
+        let is_old = old_file.is_some();
+        let method = LogMethod::ReadStatus.into();
+        let request = LogRequest { method, old_file, ..LogRequest::default() };
+        let (sender, receiver) = tokio::sync::mpsc::channel(1);
+        sender.try_send((request, bytes::Bytes::new())).unwrap();
+        let channel = Transport::default().connect(&config.nodes[leader].address).unwrap();
+        let response = LogStub::new(channel).call(split_packets(database, receiver)).await.unwrap();
+        let mut replies = PacketReader::<LogStatusReply>::new(database, response.into_inner());
+        let error = replies.wait_for_packet().await.err();
+        assert_eq!(
+            error.map(|it| it.to_string().contains("no incarnation")),
+            is_old.then_some(true)
+        );
+    }
 }
 
 #[tokio::test]

@@ -92,8 +92,18 @@ pub fn run_mark_restored(arguments: MarkRestoredArguments) -> Result<()> {
 pub fn convert_local_cluster(directory: &Path, cluster: &ClusterConfig) -> Result<()> {
     let paths =
         Vec::from_iter(cluster.list_nodes(Role::Log).map(|node| directory.join(&node.name)));
+    let is_restored = |path: &&PathBuf| open_disk(path).is_ok_and(|(_, disk)| disk.is_restored());
+    let (restored_paths, other_paths): (Vec<_>, Vec<_>) = paths.iter().partition(is_restored);
     // One restored disk alone may be from a copy. The log nodes then wait, and say what to do.
-    if paths.iter().all(|path| open_disk(path).is_ok_and(|(_, disk)| disk.is_restored())) {
+    if let ([source, _], [lost]) = (&restored_paths[..], &other_paths[..]) {
+        return Err(refuse(format!(
+            "this cluster was restored before 0.5.0, and its conversion needs every log disk: replace \
+             {} with a copy of {}",
+            lost.join("data").display(),
+            source.join("data").display()
+        )));
+    }
+    if other_paths.is_empty() {
         let directory = paths[0].clone();
         run_new_incarnation(NewIncarnationArguments { directory, cluster: None, above: None })?;
         return run_mark_restored(MarkRestoredArguments { directories: paths, cluster: None });
@@ -113,7 +123,10 @@ fn mark_disk(
     } else {
         disk.write_randomized_mark(incarnation, lsns.min)?;
     }
-    // The node may run as another user than this command, and must read the replaced files.
+    if !rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    // The node may run as another user, and must read the replaced files.
     let owner = directory.role_path.metadata()?;
     for entry in fs::read_dir(&directory.role_path)? {
         let entry = entry?;

@@ -191,6 +191,18 @@ fn only_a_restored_database_of_version_4_gets_a_new_incarnation() {
 }
 
 #[test]
+fn converts_a_restored_database_once_its_lost_log_disk_is_replaced() {
+    let (workspace, expected) = extract_archive("version-4/restored.tar.xz");
+    let [source, lost] =
+        ["log-0", "log-2"].map(|name| workspace.locate(&format!("porthold-data/{name}/data")));
+    fs::remove_dir_all(&lost).unwrap();
+    workspace.assert_refused("up --detach", "log-2/data with a copy of");
+    assert!(Command::new("cp").arg("-a").args([source, lost]).status().unwrap().success());
+    workspace.run("up --detach");
+    assert_database(&workspace, "primary", &expected);
+}
+
+#[test]
 fn opens_disks_that_were_marked_as_restored_and_not_started() {
     assert_opens_database("version-4/marked.tar.xz");
     assert_opens_database("version-5/marked.tar.xz");

@@ -280,6 +280,11 @@ fn check_incarnation_current(
     if nodes.iter().any(|node| !node.summary.is_recovering) {
         return Ok(());
     }
+    // So does a majority whose records match their disks. Only such nodes list start ids.
+    let current_count = nodes.iter().filter(|node| !node.summary.peer_start_ids.is_empty()).count();
+    if current_count >= raft::majority(input.peers.len() + 1) {
+        return Ok(());
+    }
     let file = input.cluster.get_incarnation();
     for node in nodes {
         let served = Incarnation(node.summary.served_incarnation);

@@ -72,12 +72,14 @@ impl fmt::Display for Refusal {
                 "{node} has served the restore with incarnation={served}, and the cluster file has \
                  incarnation={file}, which would issue its LSNs again. Put that restore's disks and \
                  cluster file back. To give up its commits instead, run `porthold new-incarnation` \
-                 and `porthold mark-restored` on these disks, with that restore's cluster file"
+                 and `porthold mark-restored` on these disks, with that restore's cluster file. If it was \
+                 a separate copy, stop {node} and delete its restart record in /dev/shm"
             ),
             Self::RestoreWithoutIncarnation => formatter.write_str(
                 "a release before 0.5.0 restored this log, so it has incarnation=0 like its original. \
                  Stop every node, and run `porthold new-incarnation` and `porthold mark-restored`, \
-                 which keep its data. If only one disk is from a restored copy, delete that disk's \
+                 which keep its data. First replace a lost disk with a copy of another log node's \
+                 `data`. If only one disk is from a restored copy, delete that disk's \
                  directory instead",
             ),
             Self::AbandonedRestore => formatter.write_str(
