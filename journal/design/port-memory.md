@@ -21,11 +21,33 @@ counting, so the main job pays one atomic load for each charge.
 |---|---|
 | A queued reply, after its handler has ended | The charge owns the `Bytes` of the frame |
 | A queued refusal, which has only headers | The charge owns the bytes of the `grpc-status` value. It is marked sensitive, or HPACK's table would keep it |
-| All input is decoded before any call is reported | The stream yields after 256 bytes before authentication, and after 1 KiB with the read-only token |
+| All input is decoded before any call is reported | The stream waits for its next turn after 256 bytes before authentication, and after 1 KiB with the read-only token |
 | Tables of streams and frames, which never shrink | By their peak |
 | Request data in the window of 64 MiB | A task moves it to a charged queue as it arrives |
 | tonic allocates a message's declared length, and `PacketReader` a packet's, up to 1.5 GiB | The read-only token's messages have at most 4 KiB, in one fragment |
 | A queued fragment is a slice of its whole packet | It is copied, for a limited account |
+
+## Floods of small frames
+
+With a plain yield after each turn, 400 connections that sent empty frames to the worker that serves appends cut a serial client from about 750
+commits in 5 s to 70 with the read-only token, and 152 with none. Each connection had a turn in every round of the scheduler. Those that
+have used up a turn now share one queue, which gives 675 and 683, and a slowest commit of 35 ms. With no budget they were 656 and 812, and the
+slowest took 461 ms (one run each).
+
+## Cost
+
+`porthold bench --seed 1 --set queries_per_second=6000 --set commits_per_second=3000`, with the whole cluster on 4 cores of a busy 32-core VM,
+without LTO. The builds ran alternately. This is a scaled-down run, and no difference exceeds its noise.
+
+| CPU | Before | After |
+|---|---|---|
+| Replica, us a query | 98.7, 95.9, 103.1 | 95.3, 97.2, 104.9 |
+| Page nodes, us a fetch | 40.7, 39.9, 42.0 | 40.7, 42.6, 42.4 |
+| Log nodes, seconds for the run's commits | 10.54, 10.85, 10.31 | 10.96, 10.78, 10.83 |
+| Primary, seconds for the same | 5.16, 5.12, 5.39 | 5.20, 5.31, 5.36 |
+
+A client that is not a node is charged. Nine exports of 32,000 pages took the page nodes 0.36 to 0.48 s of CPU before, and 0.40 to 0.47 s after,
+which is 7% more on average.
 
 ## Options that lost
 

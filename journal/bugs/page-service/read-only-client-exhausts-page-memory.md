@@ -5,4 +5,4 @@
 - **Cause:** A session whose socket was blocked still ran all of its jobs, up to 64 MiB of replies, and nothing bounded the sum. Each `ListPages` and `CopyRuns` call also took a thread and megabytes.
 - **Fix:** The jobs of a blocked session are postponed, and each request and reply is charged. Listings wait in turn. `CopyRuns` requires the read-write token. See [port-memory.md](../../design/port-memory.md).
 - **Test:** `tests/bugs/fixed/read_only_client_exhausts_page_memory.py` and `unread_replies_exhaust_node_memory.py`.
-- **Cost:** Four uncontended locks for each fetch of a client that is not a node.
+- **Cost:** About 7% of a page node's CPU for the fetches of a client that is not a node.

@@ -4,10 +4,12 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Mutex;
+use tokio::task::{JoinHandle, yield_now};
 use tonic::transport::server::Connected;
 
 use super::scanner::HeaderScanner;
@@ -26,6 +28,22 @@ const READ_ONLY_TURN_BYTES: usize = 1024;
 /// An unauthenticated connection that holds more is not read, until the socket takes its refusals.
 const MAX_UNAUTHENTICATED_BYTES: usize = 128 << 10;
 
+thread_local! {
+    /// The connections that have used up a turn wait here, so that together they get one turn for each
+    /// of the worker's other tasks.
+    static TURN_QUEUE: Arc<Mutex<()>> = Arc::default();
+}
+
+/// Resolves when the caller may read again. It is a task, so that a connection that HTTP/2 has stopped
+/// reading delays no other.
+fn queue_turn() -> JoinHandle<()> {
+    let queue = TURN_QUEUE.with(Arc::clone);
+    tokio::spawn(async move {
+        let _turn = queue.lock().await;
+        yield_now().await;
+    })
+}
+
 /// An accepted stream below HTTP/2.
 pub(crate) struct MeteredStream {
     stream: PeerStream,
@@ -35,6 +53,7 @@ pub(crate) struct MeteredStream {
     frame_bytes: usize,
     turn_bytes: usize,
     turn_frame_count: usize,
+    next_turn: Option<JoinHandle<()>>,
     buffers: MemoryCharge,
 }
 
@@ -49,6 +68,7 @@ impl MeteredStream {
             frame_bytes: 0,
             turn_bytes: 0,
             turn_frame_count: 0,
+            next_turn: None,
         })
     }
 
@@ -59,9 +79,9 @@ impl MeteredStream {
         buffer: &mut ReadBuf<'_>,
         max_turn_bytes: usize,
     ) -> Poll<io::Result<()>> {
-        if self.turn_bytes >= max_turn_bytes {
-            context.waker().wake_by_ref();
-            return Poll::Pending;
+        if self.turn_bytes >= max_turn_bytes || self.next_turn.is_some() {
+            ready!(Pin::new(self.next_turn.get_or_insert_with(queue_turn)).poll(context))?;
+            (self.next_turn, self.turn_bytes, self.turn_frame_count) = (None, 0, 0);
         }
         let max_length = buffer.remaining().min(max_turn_bytes - self.turn_bytes);
         let mut input = ReadBuf::new(buffer.initialize_unfilled_to(max_length));
