@@ -13,7 +13,9 @@ The savepoint observer's `xSync` fails the commit, even under a new trace callba
 - A blob and a schema load have no end event, because they have no text. SQLite sends one to any statement whose timer runs, so a failure starts the timers.
 - The savepoints are created again, so that a driver can unwind them. Only `ROLLBACK TO` the one that began the transaction revives it. Names repeat
   (rusqlite gives all the same one), so the library keeps the whole stack.
-- `BEGIN` replaces a failed transaction. The manual of 0.5.0 said to repeat a transaction, and did not ask for `ROLLBACK`.
+- `BEGIN` replaces a failed transaction. The manual of 0.5.0 said to repeat a transaction, and did not ask for `ROLLBACK`. It does so only
+  directly after an error, because JDBC in autocommit mode tests for a transaction with `begin;` after each statement that succeeds.
+- A failed `COMMIT` ends the transaction, since Go's drivers and the shell send nothing more. JDBC and PDO send `ROLLBACK`, so one succeeds.
 - `OR ROLLBACK` and `RAISE(ROLLBACK)` are the application's own rollbacks, and behave as on a local file.
 
 | Rejected | Why |

@@ -15,7 +15,7 @@ use super::file::find_file;
 use super::functions::register_functions;
 use super::mistaken_file::{reject_mistaken_file, wrap_local_open};
 use super::report::{PRINTS_REFUSALS, format_message};
-use super::vfs::register_vfs_object;
+use super::vfs::{has_other_copy, register_vfs_object};
 
 /// Loads the extension. SQLite derives this name from the library's file name.
 ///
@@ -30,6 +30,10 @@ unsafe extern "C" fn sqlite3_portholdsqlite_init(
 ) -> c_int {
     // SAFETY: SQLite passes an open connection, a writable message and its table.
     unsafe {
+        // Every later connection uses that copy.
+        if load_api(table).is_ok() && has_other_copy() {
+            return SQLITE_OK_LOAD_PERMANENTLY;
+        }
         if let Err(reason) = install_extension(table) {
             *message = allocate_message(table, &format_message(reason));
             return SQLITE_ERROR;
@@ -52,6 +56,9 @@ pub(super) unsafe fn install_extension(table: *const sqlite3_api_routines) -> Re
     // SAFETY: guaranteed by the caller. The library is never unloaded.
     let code = unsafe {
         load_api(table)?;
+        if has_other_copy() {
+            return Err("another copy of this library has registered the VFS porthold".into());
+        }
         match *CODE.get_or_init(register_vfs_object) {
             SQLITE_OK => (get_api().auto_extension)(prepare_connection),
             code => code,

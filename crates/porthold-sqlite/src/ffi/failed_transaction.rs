@@ -5,16 +5,17 @@
 //! See journal/design/sqlite-failed-transactions.md.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::{CString, c_int};
+use std::ffi::{CStr, CString, c_int};
 use std::rc::Rc;
 
 use rusqlite::ffi::{
-    SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_NOMEM, SQLITE_OK, SQLITE_PERM,
-    SQLITE_TOOBIG, sqlite3_stmt,
+    SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_NOMEM, SQLITE_OK,
+    SQLITE_PERM, SQLITE_TOOBIG, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
 use super::control_statement::ControlStatement;
+use super::report::get_last_error;
 use super::savepoint_observer::add_savepoint_observer;
 use super::trace::Tracer;
 use crate::error::{VfsError, VfsResult};
@@ -22,6 +23,8 @@ use crate::error::{VfsError, VfsResult};
 /// The codes at which SQLite rolls back although the statement has not asked for it.
 const ROLLBACK_CODES: [c_int; 5] =
     [SQLITE_IOERR, SQLITE_FULL, SQLITE_NOMEM, SQLITE_INTERRUPT, SQLITE_TOOBIG];
+
+const JDBC_BEGIN_TEXTS: [&CStr; 2] = [c"begin immediate;", c"begin exclusive;"];
 
 /// The explicit transaction as the application knows it, which only its outermost statements change.
 #[derive(Default)]
@@ -37,6 +40,10 @@ pub(super) struct Transaction {
     began_with_savepoint: Cell<bool>,
     /// Whether SQLite's rollback has dropped the savepoints.
     has_lost_savepoints: Cell<bool>,
+    /// Whether nothing has started since the failure, or since a later error.
+    follows_error: Cell<bool>,
+    /// Whether the last transaction ended with a failed commit, after which many drivers send `ROLLBACK`.
+    has_failed_commit: Cell<bool>,
 }
 
 impl Transaction {
@@ -49,6 +56,7 @@ impl Transaction {
     pub fn record_failure(&self, reason: &str) {
         if self.is_open.get() {
             self.failure.borrow_mut().get_or_insert_with(|| reason.into());
+            self.follows_error.set(true);
         }
     }
 
@@ -67,6 +75,7 @@ impl Transaction {
         self.savepoints.borrow_mut().clear();
         self.began_with_savepoint.set(false);
         self.has_lost_savepoints.set(false);
+        self.has_failed_commit.set(false);
     }
 
     fn find_savepoint(&self, name: &[u8]) -> Option<usize> {
@@ -148,11 +157,21 @@ impl Tracer {
         self: &Rc<Self>,
         statement: *mut sqlite3_stmt,
     ) -> VfsResult<()> {
-        if !self.transaction.has_failed() {
+        let transaction = &self.transaction;
+        if !transaction.has_failed() && !transaction.has_failed_commit.get() {
             return Ok(());
         }
         // SAFETY: guaranteed by the caller.
         let control = unsafe { ControlStatement::parse_statement(statement) };
+        if !transaction.has_failed() {
+            // If it failed, JDBC would skip its next `BEGIN`, and PDO would begin no other transaction.
+            if control == Some(ControlStatement::Rollback) {
+                self.layout.autocommit.clear_bit(self.connection);
+                transaction.is_open.set(true);
+            }
+            return Ok(());
+        }
+        let follows_error = transaction.follows_error.take();
         if let Some(
             ControlStatement::Savepoint(_)
             | ControlStatement::Release(_)
@@ -163,8 +182,8 @@ impl Tracer {
         }
         let result = self.keep_transaction_open();
         match control {
-            // No driver sends its own `BEGIN` in an open transaction.
-            Some(ControlStatement::Begin) => {
+            // JDBC tests for an open transaction with a `BEGIN` after each statement that succeeds.
+            Some(ControlStatement::Begin) if follows_error || transaction.is_implicit.get() => {
                 self.roll_back_transaction();
                 Ok(())
             }
@@ -194,8 +213,10 @@ impl Tracer {
     }
 
     fn roll_back_transaction(&self) {
-        // The connection's state tells whether it took effect, and its result does not.
-        let _ = self.connection.query_rows(c"ROLLBACK", |_| {});
+        if !self.connection.is_autocommit() {
+            // The connection's state tells whether it took effect, and its result does not.
+            let _ = self.connection.query_rows(c"ROLLBACK", |_| {});
+        }
         if self.connection.force_rollback() {
             self.transaction.clear_state();
         }
@@ -210,47 +231,83 @@ impl Tracer {
     pub unsafe fn update_transaction(self: &Rc<Self>, statement: *mut sqlite3_stmt) {
         let transaction = &self.transaction;
         let is_autocommit = self.connection.is_autocommit();
+        // SAFETY: guaranteed by the caller.
+        let code = unsafe { self.layout.get_result_code(statement) } & 0xff;
         if is_autocommit && !transaction.is_open.get() {
+            if code == SQLITE_IOERR {
+                // SAFETY: guaranteed by the caller.
+                unsafe { self.fail_chained_transaction(statement) };
+            }
             return;
         }
-        // SAFETY: guaranteed by the caller.
-        let (code, control) = unsafe {
-            let code = self.layout.get_result_code(statement) & 0xff;
-            (code, ControlStatement::parse_statement(statement))
+        // SAFETY: guaranteed by the caller. The text of a write that has succeeded does not matter.
+        let control = unsafe {
+            let needs_text = code != SQLITE_OK || (get_api().stmt_readonly)(statement) != 0;
+            needs_text.then(|| ControlStatement::parse_statement(statement)).flatten()
         };
-        if !is_autocommit {
-            if code == SQLITE_OK {
-                control.into_iter().for_each(|control| transaction.record_statement(control));
-            } else if is_failed_release(control.as_ref(), code)
-                // That is the code of the statement for which it was begun.
-                || transaction.is_implicit.get() && code != SQLITE_NOMEM
-            {
-                return self.roll_back_transaction();
+        transaction.follows_error.update(|follows_error| follows_error || code != SQLITE_OK);
+        let has_failed_commit = [SQLITE_PERM, SQLITE_IOERR, SQLITE_FULL].contains(&code)
+            && match &control {
+                Some(ControlStatement::Commit) => true,
+                // SQLite leaves an empty transaction open, in which a retry would succeed.
+                Some(ControlStatement::Release(_)) => !is_autocommit,
+                _ => false,
+            };
+        // `SQLITE_NOMEM` is the code of the statement for which an implicit transaction was begun.
+        let has_reported_failure =
+            transaction.is_implicit.get() && ![SQLITE_OK, SQLITE_NOMEM].contains(&code);
+        if has_failed_commit || has_reported_failure {
+            self.roll_back_transaction();
+            transaction.has_failed_commit.set(has_failed_commit);
+        } else if is_autocommit {
+            self.handle_transaction_end(control, code);
+        } else {
+            if let (Some(control), SQLITE_OK) = (control, code) {
+                transaction.record_statement(control);
             }
-            return transaction.is_open.set(true);
+            transaction.is_open.set(true);
+            transaction.has_failed_commit.set(false);
         }
+    }
+
+    /// SQLite has ended the transaction under a statement whose result is `code`.
+    fn handle_transaction_end(self: &Rc<Self>, control: Option<ControlStatement>, code: c_int) {
+        let transaction = &self.transaction;
         if ROLLBACK_CODES.contains(&code) {
             // SAFETY: SQLite returns a static C string for every code.
             let text = unsafe { borrow_text((get_api().errstr)(code)) }.unwrap_or_default();
             transaction.record_failure(&text.to_string_lossy());
         }
-        let has_ended = match &control {
+        let is_requested = match &control {
             Some(ControlStatement::Commit | ControlStatement::Rollback) => true,
             Some(ControlStatement::Release(name)) => transaction.began_with(name),
             _ => transaction.is_implicit.get(),
         };
-        if has_ended || !transaction.has_failed() {
+        if is_requested || !transaction.has_failed() {
             transaction.clear_state();
         } else {
             // The next statement tries again.
             let _ = self.keep_transaction_open();
         }
     }
-}
 
-/// SQLite leaves an empty transaction open after it has rolled back a `RELEASE` whose commit failed.
-/// A retry would succeed with nothing to commit.
-fn is_failed_release(control: Option<&ControlStatement>, code: c_int) -> bool {
-    matches!(control, Some(ControlStatement::Release(_)))
-        && [SQLITE_PERM, SQLITE_IOERR, SQLITE_FULL].contains(&code)
+    /// JDBC ends its `commit` and `rollback` with a `BEGIN`, and assumes a transaction even if that fails.
+    /// Other drivers assume none, so only the text tells them apart.
+    ///
+    /// # Safety
+    ///
+    /// `statement` has failed with an I/O error, and is at its end event.
+    #[cold]
+    unsafe fn fail_chained_transaction(self: &Rc<Self>, statement: *mut sqlite3_stmt) {
+        // SAFETY: guaranteed by the caller.
+        let sql = unsafe { borrow_text((get_api().sql)(statement)) };
+        if !sql.is_some_and(|sql| JDBC_BEGIN_TEXTS.contains(&sql)) {
+            return;
+        }
+        self.transaction.clear_state();
+        self.transaction.is_open.set(true);
+        self.force_failed_transaction(&get_last_error().unwrap_or_default());
+        // SAFETY: guaranteed by the caller. The application may get this code from a `commit` that succeeded.
+        unsafe { self.set_result(statement, SQLITE_IOERR_FSYNC) };
+    }
 }

@@ -23,7 +23,8 @@ static INSTALLATION: OnceLock<Result<(), String>> = OnceLock::new();
 ///
 /// # Errors
 ///
-/// If SQLite is older than 3.39 or was built without extension support.
+/// If SQLite is older than 3.39 or was built without extension support, or if another copy of this
+/// library has registered the VFS.
 pub fn register_vfs() -> Result<()> {
     static REGISTRATION: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     // A later call takes no lock, which a forked child could inherit locked.

@@ -18,11 +18,21 @@ use crate::error::VfsError;
 use crate::layout::derive_database_name;
 
 pub(super) const VFS_NAME: &CStr = c"porthold";
+/// The same text. A static has one address, which identifies this copy of the library.
+static REGISTERED_NAME: [u8; 9] = *b"porthold\0";
 /// Starts the path of a database and of its journals. The default VFS's paths start with `/`.
 const PATH_PREFIX: &str = "porthold:";
 /// A URI with one of these is meant for this VFS. The others name local files.
 const DATABASE_PARAMETERS: [&CStr; 7] =
     [c"vfs", c"dir", c"cluster", c"address", c"node", c"handle", c"role"];
+
+/// Returns whether another copy of this library has registered the VFS. Each copy would refuse the
+/// other's files.
+pub(super) fn has_other_copy() -> bool {
+    // SAFETY: the name is a C string, and a registered VFS stays valid.
+    let vfs = unsafe { (get_api().vfs_find)(VFS_NAME.as_ptr()).as_ref() };
+    vfs.is_some_and(|vfs| vfs.zName != REGISTERED_NAME.as_ptr().cast())
+}
 
 /// Registers the VFS, not as the default. Call it once.
 pub(super) fn register_vfs_object() -> c_int {
@@ -37,7 +47,7 @@ pub(super) fn register_vfs_object() -> c_int {
                 .szOsFile
                 .max(size_of::<FileObject>().max(size_of::<JournalObject>()) as c_int),
             pNext: std::ptr::null_mut(),
-            zName: VFS_NAME.as_ptr(),
+            zName: REGISTERED_NAME.as_ptr().cast(),
             pAppData: std::ptr::from_mut(default).cast(),
             xOpen: Some(open_file),
             xDelete: Some(delete_file),

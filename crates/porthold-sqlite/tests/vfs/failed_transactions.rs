@@ -102,6 +102,27 @@ fn begin_replaces_a_failed_transaction() {
 }
 
 #[test]
+fn begin_after_a_successful_statement_replaces_no_transaction() {
+    let scenario = Scenario::new("BEGIN");
+    scenario.fail_read();
+    scenario.connection.execute_batch("SELECT porthold_last_error()").unwrap();
+    assert_fails(&scenario.connection, "BEGIN", SQLITE_ERROR);
+    scenario.assert_refuses_statements();
+}
+
+#[test]
+fn one_rollback_succeeds_after_a_failed_commit() {
+    for (begin_sql, commit_sql) in [("BEGIN", "COMMIT"), ("SAVEPOINT step", "RELEASE step")] {
+        let scenario = Scenario::new(begin_sql);
+        scenario.fail_read();
+        assert_fails(&scenario.connection, commit_sql, SQLITE_IOERR_WRITE);
+        scenario.connection.execute_batch("SELECT porthold_last_error(); ROLLBACK").unwrap();
+        assert_fails(&scenario.connection, "ROLLBACK", SQLITE_ERROR);
+        scenario.assert_recovered();
+    }
+}
+
+#[test]
 fn rollback_to_an_inner_savepoint_revives_no_transaction() {
     for (begin_sql, commit_sql) in [("BEGIN", "COMMIT"), ("SAVEPOINT step", "RELEASE step")] {
         let scenario = Scenario::new(begin_sql);
