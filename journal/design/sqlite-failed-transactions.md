@@ -49,3 +49,6 @@ succeed in a failed transaction that still has its lock. That transaction cannot
 
 - After an I/O error or an interrupted write in a transaction, the application must end the transaction before it uses the database again. That includes a transaction that has only read.
 - Five more private fields are located at the first open: the autocommit flag, the flag that ignores schema errors, the count of executing statements, the authorizer, and the parser's error.
+- From Python on a loaded machine, in three alternating runs of 0.5.0 and a build with this change, a cached statement in a transaction took this much
+  processor time: a point read 1.49 to 2.11 us before and 1.66 to 1.69 us after, and an update 1.26 to 1.34 us before and 1.44 to 1.45 us after.
+  The second build had other changes too.
