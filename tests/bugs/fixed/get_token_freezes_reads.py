@@ -1,7 +1,7 @@
 """With `autocommit=False`, `commit(); get_token()` freezes a writable connection's reads at that moment.
 
 In this mode, which Python recommends since 3.12, `commit()` begins the next transaction, and
-`porthold_token()` then takes its snapshot. The next SELECT, however much later, misses acknowledged commits, and the next write fails with SQLITE_BUSY_SNAPSHOT. It needs Python 3.12, which it starts from PATH.
+`porthold_token()` then takes its snapshot. The next SELECT, however much later, misses acknowledged commits, and the next write fails with SQLITE_BUSY_SNAPSHOT. It restarts itself in the Python of `.ci/install`.
 
 --control: `get_token()` is not called.
 """
@@ -11,7 +11,8 @@ import sqlite3
 import sys
 
 if sys.version_info < (3, 12):
-    os.execvpe("python3.12", ["python3.12", *sys.argv], os.environ | {"PYENV_VERSION": "3.12"})
+    python_path = "/opt/porthold-python-3.13/bin/python"
+    os.execv(python_path, [python_path, *sys.argv])
 sys.path.insert(0, os.environ["PYTHON_PACKAGES"])
 import cluster
 import porthold
