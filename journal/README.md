@@ -81,6 +81,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [attached-readers](design/attached-readers.md): How a process that reads a node's cache asks that node for the rest.
 - [write-lock](design/write-lock.md): A lock in the primary that passes on before a commit is durable, and what a hand-over costs.
 - [attached-memory](design/attached-memory.md): What such a process maps, and how it survives the node's restart.
+- [attach-address](design/attach-address.md): How such a process tells its node from a copy's, and from another user's process.
 - [pipelining](design/pipelining.md): What pipelined commands may assume of each other.
 - [tagged-requests](design/tagged-requests.md): Tags let many sessions share a connection.
 - [unix-sockets](design/unix-sockets.md): Unix sockets on the client port.

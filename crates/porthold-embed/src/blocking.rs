@@ -6,6 +6,8 @@ use porthold_compute::{Compute, PageGuard, Position, ReadOptions, Slice, Snapsho
 use porthold_core::{Deadline, Error, Lsn, PageId, Result, compute_deadline};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::descriptor_marker::check_marker;
+
 /// Replay, the log's and the page service's connections, and fetches each keep at most about one
 /// thread busy. Hits run on the callers' threads.
 const MAX_WORKER_THREADS: usize = 4;
@@ -33,12 +35,14 @@ impl BackgroundRuntime {
         if Handle::try_current().is_ok() {
             return Err(Error::Invalid("the blocking API cannot start in a Tokio runtime".into()));
         }
+        let describe = |error| Error::Unavailable(format!("cannot start a runtime: {error}"));
+        check_marker().map_err(describe)?;
         let runtime = Builder::new_multi_thread()
             .worker_threads(worker_count)
             .thread_name("porthold")
             .enable_all()
             .build()
-            .map_err(|error| Error::Unavailable(format!("cannot start a runtime: {error}")))?;
+            .map_err(describe)?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }

@@ -25,6 +25,7 @@
 mod addresses;
 mod blocking;
 mod cluster;
+mod descriptor_marker;
 mod write_lock;
 
 pub use blocking::{BlockingCompute, BlockingSnapshot};
