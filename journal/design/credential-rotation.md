@@ -33,6 +33,7 @@ A node cannot tell an honest holder of the old token from a thief, so an honest 
 | Other framed connections, attached readers | Closed. Their requests are resent |
 
 A reader with an explicit `AttachOptions::token` cannot follow a rotation. No call takes a mapping back, so an attached process keeps the cache's file.
+The node counts revocations in the control block, and after each the library repeats its handshake before it takes a snapshot.
 Moving the cache to a new file at each rotation would double its memory or empty it, and was not built.
 
 `x509-parser` reads the expiry, which `rustls` does not expose. It brings the `time` crate, whose operators on `Duration` broke one type inference in an example.

@@ -41,6 +41,12 @@ impl Cache {
         freshness.until_ns.store(now_ns.saturating_add(remaining_ns), Release);
     }
 
+    /// Tells attached readers how often the owner has revoked tokens. After a change, each must present
+    /// its own again before it takes a snapshot.
+    pub fn publish_revocations(&self, revocation_count: u64) {
+        self.0.context.frames.control.freshness.revocation_count.set(revocation_count);
+    }
+
     /// Tells attached readers that no LSN will be recent again. Once the cache has
     /// [diverged](Self::get_divergence_latch), it ends all of their reads too.
     pub fn stop_readers(&self) {
@@ -137,6 +143,12 @@ impl AttachedCache {
         control.is_stopped.get() == 0
             && !self.has_owner_exited()
             && is_before_expiry(fresh_until_ns, control.freshness.clock_origin_ns.get())
+    }
+
+    /// Returns the last value of [`Cache::publish_revocations`].
+    #[inline]
+    pub fn count_revocations(&self) -> u64 {
+        self.table.control.freshness.revocation_count.get()
     }
 
     /// Returns whether no restore up to the last position that was read has dropped `token`.

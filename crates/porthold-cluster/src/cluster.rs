@@ -319,7 +319,7 @@ impl Cluster {
         Ok(mismatches)
     }
 
-    /// Returns the computes that `node` has heard from, or a mismatch unless its files have `expected_digest`.
+    /// Returns the computes that `node` is in contact with, or a mismatch unless its files have `expected_digest`.
     async fn check_credentials(
         &self,
         node: &NodeConfig,

@@ -467,6 +467,7 @@ impl<'a> EventLoop<'a> {
         let revocation_count = self.port.credentials.count_revocations();
         if std::mem::replace(&mut self.revocation_count, revocation_count) != revocation_count {
             self.close_connections(Connection::is_revoked);
+            self.port.compute.cache().publish_revocations(revocation_count);
         }
     }
 

@@ -23,6 +23,8 @@ pub(crate) struct View {
     published_lsn: Lsn,
     /// It covers every LSN that this reader has read at. Each handshake proves it (invariant 12).
     position: LogPosition,
+    /// The cache's count at the last handshake.
+    revocation_count: u64,
 }
 
 impl View {
@@ -30,6 +32,7 @@ impl View {
     pub fn attach_cache(&mut self, descriptors: Vec<OwnedFd>) -> Result<()> {
         let cache = AttachedCache::map(descriptors)
             .map_err(|error| Error::Invalid(format!("cannot map the node's cache: {error}")))?;
+        self.revocation_count = cache.count_revocations();
         // The old mapping has its page tables, and clones share it.
         let is_same = self.cache.as_ref().is_some_and(|old_cache| old_cache.is_same_cache(&cache));
         if !is_same || self.has_faulted() {
@@ -42,6 +45,12 @@ impl View {
     /// Returns whether every read misses until the next handshake.
     pub fn has_faulted(&self) -> bool {
         self.cache.as_ref().is_some_and(AttachedCache::has_faulted)
+    }
+
+    /// Returns whether the node has revoked a token since the last handshake, which may be this reader's.
+    #[inline]
+    pub fn may_be_revoked(&self) -> bool {
+        self.cache.as_ref().is_some_and(|cache| cache.count_revocations() != self.revocation_count)
     }
 
     pub fn detach_cache(&mut self) {
@@ -96,6 +105,9 @@ impl View {
     /// Returns the LSN of `position` for a session with `token`, unless only the node can choose it.
     #[inline]
     pub fn choose_lsn(&mut self, position: Position, token: Lsn) -> Option<Lsn> {
+        if self.may_be_revoked() {
+            return None;
+        }
         let (lsn, min_lsn) = match position {
             Position::Latest => return None,
             Position::Min(min_lsn) => {

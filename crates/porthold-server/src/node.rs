@@ -61,7 +61,7 @@ pub trait Node: Send + Sync + 'static {
         Vec::new()
     }
 
-    /// Returns the computes that this node has recently heard from, whether its cluster file has them or not.
+    /// Returns the computes that this node is in contact with, whether its cluster file has them or not.
     fn list_running_computes(&self) -> Vec<NodeConfig> {
         Vec::new()
     }

@@ -8,9 +8,9 @@ import support
 from cluster import Cluster
 
 with Cluster("--replicas", 0, "--shards", 1, "--secure") as nodes:
-    support.replace_file("/etc/hosts", nodes.directory, "127.0.0.1 localhost db.test db.test.\n")
+    support.replace_file("/etc/hosts", nodes.directory, "127.0.0.1 localhost upper.test db.test db.test.\n")
     text = Path(nodes.file).read_text()
-    spellings = iter(["DB.Test", "db.test.", "[::ffff:127.0.0.1]", "[0:0:0:0:0:FFFF:7F00:1]"] * 10)
+    spellings = iter(["Upper.Test", "db.test.", "[::ffff:127.0.0.1]", "[0:0:0:0:0:FFFF:7F00:1]"] * 10)
     Path(nodes.file).write_text(re.sub(r'(?m)^address = "127\.0\.0\.1', lambda _: f'address = "{next(spellings)}', text))
     nodes.check_command("credentials", "--hosts", "LB.Example.,[2001:DB8::1],*.pool.example")
     certificate = ssl._ssl._test_decode_cert(f"{nodes.directory}/credentials/node.crt")

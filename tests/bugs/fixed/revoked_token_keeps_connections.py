@@ -1,6 +1,6 @@
 """A finished rotation ends every connection of the old tokens, and fails no request of a client that follows it.
 
-The old tokens hold connections to each kind of port, and an attached SQL writer has a stale copy of the files. A
+The old tokens hold connections to each kind of port, and attached SQL clients have a stale copy of the files. A
 replica that missed the copy forwards commits. Meanwhile SQL writers on both computes read the current files, a
 RESP client repeats `AUTH`, and all of their transactions must succeed.
 """
@@ -16,6 +16,7 @@ import support
 from cluster import Cluster, Connection, wait_until
 
 PAGE_READS_SERVICE, LOG_END_SERVICE, WRITE_LOCK_SERVICE = 1, 5, 6
+SUBSCRIBE_METHOD = 2
 
 
 def copy_files(name):
@@ -37,8 +38,10 @@ def open_old_connections(token):
     sockets = {name: connection.socket for name, connection in sockets.items()}
     block = port.encode_header_block("/porthold.Log/Call", token)
     call = port.encode_http2_preface(1 << 20) + port.encode_http2_frame(port.HEADERS, port.END_HEADERS, 1, block)
+    end_lsn = int(nodes.get_metrics("primary")["lsn"])
+    call += port.encode_message(1, port.encode_log_fragment(nodes, {5: SUBSCRIBE_METHOD, 2: end_lsn}))
     requests = {
-        "gRPC call": (nodes.nodes["log-0"]["address"], call),
+        "subscription": (nodes.nodes["log-0"]["address"], call),
         "log end": (nodes.nodes["log-1"]["address"], port.encode_framed_hello(nodes, LOG_END_SERVICE, token)),
         "page reads": (nodes.nodes["page-0"]["address"], port.encode_framed_hello(nodes, PAGE_READS_SERVICE, token)),
     }
@@ -49,19 +52,23 @@ def open_old_connections(token):
 
 
 def is_open(client):
-    client.settimeout(0.01)
+    client.setblocking(False)
     try:
         while client.recv(1 << 16):
             pass
-    except TimeoutError:
+    except BlockingIOError:
         return True
     except OSError:
         pass
     return False
 
 
-def start_writer(cluster_file, name):
-    return support.start_sqlite_process(f"file:bank?vfs=porthold&cluster={cluster_file}&node={name}&role=primary")
+def start_client(cluster_file, name, options="role=primary"):
+    return support.start_sqlite_process(f"file:bank?vfs=porthold&cluster={cluster_file}&node={name}&{options}")
+
+
+def can_read(process):
+    return support.execute_in_process(process, "SELECT count(*) FROM counter") == "[(1,)]"
 
 
 def write_until_stopped(process, errors):
@@ -85,13 +92,15 @@ with Cluster("--replicas", 2, "--shards", 1, "--secure", "--no-tls") as nodes:
         nodes.start_node(name, "--create", cluster_file=stale_file if name == "replica-1" else None)
     assert nodes.wait_ready(60) is not None
     versions = port.read_versions(nodes, "log-0")
-    stale_writer = start_writer(stale_file, "primary")
+    stale_writer = start_client(stale_file, "primary")
     for sql in ("CREATE TABLE counter (value)", "INSERT INTO counter VALUES (0)"):
         assert (result := support.execute_in_process(stale_writer, sql)) == "[]", result
+    stale_reader, reader = (start_client(path, "primary", "consistency=session") for path in (stale_file, nodes.file))
+    assert can_read(stale_reader) and can_read(reader)
     stale_replica, renewed = nodes.connect("replica-1"), nodes.connect("primary")
     stale_replica.check_call("PRIMARY", 5000, "TXN.COMMIT", "before", "CHECKMIN", 900_000, 0, 0)
     stop, errors = threading.Event(), []
-    writers = [start_writer(nodes.file, name) for name in ("primary", "replica-0")]
+    writers = [start_client(nodes.file, name) for name in ("primary", "replica-0")]
     threads = [threading.Thread(target=write_until_stopped, args=(it, errors), daemon=True) for it in writers]
     for thread in threads:
         thread.start()
@@ -104,6 +113,7 @@ with Cluster("--replicas", 2, "--shards", 1, "--secure", "--no-tls") as nodes:
         for access, token in old_tokens.items()
         for name, client in open_old_connections(token).items()
     }
+    time.sleep(0.5)
     assert not (closed_names := [name for name, client in sockets.items() if not is_open(client)]), closed_names
     rotate_credentials("finish", "--force")
     wait_until(lambda: not any(map(is_open, sockets.values())), 3)
@@ -114,9 +124,12 @@ with Cluster("--replicas", 2, "--shards", 1, "--secure", "--no-tls") as nodes:
         thread.join()
     if support.execute_in_process(stale_writer, "UPDATE counter SET value = -1") == "[]":
         open_names.append("attached writer")
+    if can_read(stale_reader):
+        open_names.append("attached reader")
+    assert can_read(reader)
     with contextlib.suppress(OSError):
         if isinstance(stale_replica.call("PRIMARY", 2000, "TXN.COMMIT", "after", "ADD", 900_000, 0, 1), int):
             open_names.append("forwarded commit")
-    for process in (stale_writer, *writers):
+    for process in (stale_writer, stale_reader, reader, *writers):
         process.kill()
 support.exit_with_result(not (open_names or errors), f"{open_names=} {errors[:3]=}")

@@ -43,6 +43,8 @@ pub(crate) struct Freshness {
     pub(crate) until_ns: AtomicU64,
     /// The wall-clock time at which that clock was 0, by which a reader recognizes it.
     pub(crate) clock_origin_ns: AtomicU64,
+    /// See [`Cache::publish_revocations`](crate::Cache::publish_revocations).
+    pub(crate) revocation_count: AtomicU64,
 }
 
 /// Only the cache's owner writes these. The block has a fixed layout and no pointer, so that it can be

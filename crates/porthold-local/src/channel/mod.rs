@@ -150,11 +150,13 @@ impl Channel {
             self.receive_messages();
         }
         // A new connection maps the cache again, and repeats the requests that have no effect.
-        if self.view.has_faulted()
+        if (self.view.has_faulted() || self.view.may_be_revoked())
             && self.link.as_ref().is_some_and(Link::is_open)
             && !self.requests.values().any(|request| request.command.has_effect())
         {
-            self.close_link(describe_loss("a read of the cache's file has faulted"));
+            self.close_link(describe_loss(
+                "a read of the cache has faulted, or a token was revoked",
+            ));
         }
         if let Some(error) = &self.divergence {
             return Err(error.clone());

@@ -62,7 +62,7 @@ pub(super) struct GrantTable {
 impl GrantTable {
     /// Revokes each grant whose token has lost its access, according to `find_access`.
     pub(super) fn revoke_grants(&self, find_access: impl Fn(&[u8]) -> Option<Access>) {
-        let mut revocation_count = 0;
+        let mut connection_count = 0;
         self.grants.lock().retain(|grant| {
             let Some(grant) = grant.upgrade() else { return false };
             let token = grant.token.lock();
@@ -71,13 +71,11 @@ impl GrantTable {
             }
             grant.is_revoked.store(true, Release);
             grant.waker.wake();
-            revocation_count += 1;
+            connection_count += 1;
             false
         });
-        if revocation_count > 0 {
-            self.revocation_count.fetch_add(revocation_count, Release);
-            tracing::info!(revocation_count, "closing the connections of revoked tokens");
-        }
+        self.revocation_count.fetch_add(1, Release);
+        tracing::info!(connection_count, "closing the connections of revoked tokens");
     }
 }
 
@@ -106,7 +104,7 @@ impl Credentials {
         Some(access)
     }
 
-    /// Returns the number of grants that have been revoked. It rises after they have changed.
+    /// Returns the number of reloads that have revoked a token. It rises after the grants have changed.
     pub fn count_revocations(&self) -> u64 {
         self.store.as_ref().map_or(0, |store| store.grants.revocation_count.load(Acquire))
     }

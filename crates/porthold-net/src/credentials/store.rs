@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use arc_swap::{ArcSwap, Guard};
 use porthold_core::Result;
 
+use super::Access;
 use super::grant::GrantTable;
 use super::secrets::{Files, Location, Secrets};
 
@@ -61,9 +62,13 @@ impl SecretStore {
             if files != self.current.load().files {
                 let secrets = self.location.parse_files(files)?;
                 self.location.check_truncation(&self.current.load(), &secrets)?;
+                let is_revoked = |(access, token): &(Access, String)| {
+                    secrets.find_access(token.as_bytes()) < Some(*access)
+                };
+                let has_revoked_token = self.current.load().tokens.iter().any(is_revoked);
                 self.current.store(secrets.into());
                 tracing::info!(%directory, "loaded new credentials");
-                if self.location.node_hosts.is_some() {
+                if has_revoked_token && self.location.node_hosts.is_some() {
                     self.grants.revoke_grants(|token| self.current.load().find_access(token));
                 }
             }

@@ -179,12 +179,7 @@ impl Membership {
             };
             if now >= next_listing_at {
                 next_listing_at = now + LISTING_INTERVAL;
-                announcement.computes = self
-                    .directory
-                    .lock()
-                    .list_contacted_computes(now)
-                    .map(ComputeAddress::from)
-                    .collect();
+                announcement.computes = self.directory.lock().list_contacted_computes(now);
             }
             send_message(&mut connection, &announcement).await?;
             if unsent_list.is_none() && new_list.is_none() {

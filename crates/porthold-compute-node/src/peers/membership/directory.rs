@@ -175,9 +175,14 @@ impl Directory {
         entry.state.is_none() && self.entries.iter().any(|it| it.is_known && is_successor(it))
     }
 
-    pub fn list_contacted_computes(&self, now: Instant) -> impl Iterator<Item = &NodeConfig> {
-        let entries = self.entries.iter().filter(move |entry| entry.has_recent_contact(now));
-        entries.map(|entry| &entry.node)
+    pub fn list_contacted_computes(&self, now: Instant) -> Vec<ComputeAddress> {
+        let entries = self.entries.iter().filter(|entry| entry.has_recent_contact(now));
+        entries.map(|entry| ComputeAddress::from(&entry.node)).collect()
+    }
+
+    pub fn list_running_computes(&self) -> Vec<NodeConfig> {
+        let entries = self.entries.iter().filter(|entry| entry.state.is_some());
+        entries.map(|entry| entry.node.clone()).collect()
     }
 
     pub fn list_members(&self) -> Vec<Member> {

@@ -108,9 +108,9 @@ impl Membership {
         self.directory.lock().list_computes()
     }
 
-    /// Returns the computes with which there was recent contact.
+    /// Returns the computes that are connected and not silent.
     pub(crate) fn list_running_computes(&self) -> Vec<NodeConfig> {
-        self.directory.lock().list_contacted_computes(Instant::now()).cloned().collect()
+        self.directory.lock().list_running_computes()
     }
 
     /// Applies the nodes of the cluster file after a reload.
