@@ -224,6 +224,13 @@ def run_case(case, token):
         time.sleep(HOLD_SECONDS)
 
 
+def has_released_memory():
+    """Returns whether every port holds little more than the request for its metrics."""
+    metrics = [nodes.get_metrics(name) for name in nodes.nodes]
+    keys = ("port_client_memory_bytes", "admin_client_memory_bytes")
+    return all(values and sum(values.get(key, 0) for key in keys) < 1 << 20 for values in metrics)
+
+
 def send_commits():
     """Each commit is of a page that the primary must fetch."""
     connection = nodes.connect("primary")
@@ -279,6 +286,7 @@ with Cluster(*options) as nodes:
             assert all(peak_mib[name] << 20 < limits[name] for name in limits), (label, peak_mib, limits)
             if failure_count := counts[False] - earlier_failure_count:
                 print(f"{label}: {failure_count=}")
+            assert wait_until(has_released_memory, 60) is not None, f"{label}: memory stays charged"
     assert committer.is_alive(), "the committer's connection has failed"
     committer.kill()
     failure_count, success_count = counts.get_obj()
