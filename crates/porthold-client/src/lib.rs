@@ -14,8 +14,8 @@ mod page_reads;
 pub mod resp;
 
 pub use client::{
-    Client, ClientOptions, ClientStatistics, Commit, CommitCall, ForwardedReply, NodeAddress,
-    NodeStatus, PageSlice, Pages, Query, Session, Slice,
+    Client, ClientOptions, ClientStatistics, Commit, CommitCall, ForwardedReply, LateReply,
+    NodeAddress, NodeStatus, PageSlice, Pages, Query, Session, Slice,
 };
 pub use log_client::{LogClient, RoundClient};
 pub use page_client::PageClient;

@@ -2,7 +2,8 @@
 
 The link from the replica to the primary drops packets until the first commit has got `UNKNOWN` and the second
 has been sent. Both then arrive together, and the first waits for a fetch. The second must commit last or be
-refused, and a resend of the first must let it commit. With --control, the link has no fault.
+refused. While the link stays cut it must be refused, and a resend of the first must let it commit.
+With --control, the link has no fault.
 """
 
 import sys
@@ -58,6 +59,14 @@ with Cluster(*OPTIONS, has_network=True).create() as nodes:
     nodes.network.restore_links(LINKS)
     for commit in create_commits(8, 10_000):
         settle_commit(connection, commit)
+
     values = [read_value(7), read_value(8)]
+
+    if LINKS and values == [b"2", b"2"]:
+        connection = nodes.connect("replica-0")
+        send_without_reply(connection, 9)
+        refusal = connection.call(*create_commits(9, 1000)[1])
+        assert "resend that id" in refusal, f"{refusal=}"
+        assert connection.input.read() == b"", "the connection got another reply"
 print(f"{reply=}; expected values=[b'2', b'2'], actual {values=}")
 sys.exit(values != [b"2", b"2"])

@@ -1,22 +1,37 @@
 //! Lets a compute pass another client's command to the primary.
 
 use porthold_core::{DatabaseIdentity, Deadline, Error, Result};
+use tokio::time::{Duration, timeout_at};
 
-use super::call::{Route, compute_timeout_ms};
+use super::call::{PendingResponse, Route, compute_timeout_ms, describe_no_reply};
 use super::commit::follow_primary;
+use super::link::REPLY_GRACE;
 use super::state::Response;
 use super::{Client, ClientOptions, NodeAddress};
 
+const LATE_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// What [`Client::forward_command`] received, unless that was an error.
 #[doc(hidden)]
-#[derive(Debug)]
-pub enum ForwardedReply {
+pub enum ForwardedReply<'a> {
     /// A commit's LSN, or a pin's id.
     Integer(u64),
     /// Any other reply, in RESP.
     Encoded(Vec<u8>),
     /// No reply, with its [`Error::Unknown`]. The command may reach the primary at any later time.
-    Missing(Error),
+    Missing(Error, LateReply<'a>),
+}
+
+/// The reply to a forwarded command, if it has only been delayed.
+#[doc(hidden)]
+pub struct LateReply<'a>(Option<PendingResponse<'a>>);
+
+impl LateReply<'_> {
+    /// Returns whether the primary answers within a second of the command's deadline.
+    pub async fn wait_for_arrival(self) -> bool {
+        let Some(response) = self.0 else { return false };
+        !matches!(response.await, Response::Lost(_))
+    }
 }
 
 #[doc(hidden)]
@@ -40,31 +55,43 @@ impl Client {
         word_count: usize,
         encode_words: impl FnOnce(&mut Vec<u8>, u64),
         deadline: Deadline,
-    ) -> Result<ForwardedReply> {
+    ) -> Result<ForwardedReply<'_>> {
         let shared = &*self.shared;
         let reservation = shared.reserve_node(Route::Primary, request_bytes, deadline).await?;
         let node_index = reservation.node_index;
         let remaining_ms = compute_timeout_ms(deadline)?;
         let encode_command = |output: &mut Vec<u8>| encode_words(output, remaining_ms);
-        let cause = match reservation.send_command(deadline, word_count, encode_command).await {
-            Response::Integer(value) => return Ok(ForwardedReply::Integer(value)),
-            Response::Encoded(tagged_reply) => {
+        let expires_at = deadline + LATE_REPLY_TIMEOUT;
+        let mut response = reservation.send_expiring_command(
+            deadline,
+            expires_at,
+            false,
+            word_count,
+            encode_command,
+        );
+        let (cause, late_response) = match timeout_at(deadline + REPLY_GRACE, &mut response).await {
+            Ok(Response::Integer(value)) => return Ok(ForwardedReply::Integer(value)),
+            Ok(Response::Encoded(tagged_reply)) => {
                 // The array's header and the tag are one line each.
                 let body = tagged_reply.splitn(3, |byte| *byte == b'\n').last();
                 return Ok(ForwardedReply::Encoded(body.unwrap_or_default().to_vec()));
             }
-            Response::Refused(error) => {
+            Ok(Response::Refused(error)) => {
                 follow_primary(shared, node_index, &error);
                 if matches!(error, Error::ReadOnly { .. }) {
                     return Err(Error::Unavailable(format!("the primary has changed: {error}")));
                 }
                 return Err(error);
             }
-            Response::Lost(error) => format!("the primary did not reply: {error}"),
-            Response::Pages(_) => "the primary replied with pages".into(),
+            Ok(Response::Lost(error)) => (error, None),
+            Ok(Response::Pages(_)) => (Error::Corrupt("the reply has pages".into()), None),
+            Err(_) => {
+                let state = shared.state.lock();
+                (describe_no_reply(&state.nodes[node_index].identity.name), Some(response))
+            }
         };
-        let error = Error::Unknown(cause);
+        let error = Error::Unknown(format!("the primary did not reply: {cause}"));
         follow_primary(shared, node_index, &error);
-        Ok(ForwardedReply::Missing(error))
+        Ok(ForwardedReply::Missing(error, LateReply(late_response)))
     }
 }

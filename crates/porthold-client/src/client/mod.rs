@@ -36,7 +36,7 @@ use tokio_util::sync::DropGuard;
 
 pub use commit::Commit;
 pub use commit_call::CommitCall;
-pub use forwarding::ForwardedReply;
+pub use forwarding::{ForwardedReply, LateReply};
 pub use query::{PageSlice, Pages, Query, Session, Slice};
 use state::Shared;
 

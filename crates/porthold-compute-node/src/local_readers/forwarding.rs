@@ -91,11 +91,11 @@ impl ForwardedCommand {
     }
 
     /// Makes one attempt within its timeout from `started_at`.
-    pub(crate) async fn execute(
+    pub(crate) async fn execute<'a>(
         &self,
-        port: &PortState,
+        port: &'a PortState,
         started_at: Deadline,
-    ) -> Result<ForwardedReply> {
+    ) -> Result<ForwardedReply<'a>> {
         // A node of a lost history must not write to its successor.
         port.compute.check_ready()?;
         let client = port.primary_client.0.get_or_init(|| {

@@ -248,7 +248,7 @@ impl<'a> Session<'a> {
                 {
                     return Ok(Admission::Deferred);
                 }
-                self.start_forwarding(ForwardedCommand::parse(arguments)?, bytes)?;
+                return self.start_forwarding(ForwardedCommand::parse(arguments)?, bytes);
             }
             keyword => {
                 self.state.handshake.require_access(Access::ReadOnly)?;
@@ -316,7 +316,7 @@ impl<'a> Session<'a> {
     pub(super) fn push_command(
         &mut self,
         bytes: usize,
-        command: impl Future<Output = Result<Outcome>> + Send + 'a,
+        command: impl Future<Output = Result<Outcome<'a>>> + Send + 'a,
     ) {
         self.push_request(bytes, None, command);
     }
@@ -326,7 +326,7 @@ impl<'a> Session<'a> {
         &mut self,
         bytes: usize,
         start: Option<RequestStart>,
-        command: impl Future<Output = Result<Outcome>> + Send + 'a,
+        command: impl Future<Output = Result<Outcome<'a>>> + Send + 'a,
     ) {
         self.push_running_command(bytes, start, false, command);
     }
@@ -336,7 +336,7 @@ impl<'a> Session<'a> {
         bytes: usize,
         start: Option<RequestStart>,
         is_loading_read: bool,
-        command: impl Future<Output = Result<Outcome>> + Send + 'a,
+        command: impl Future<Output = Result<Outcome<'a>>> + Send + 'a,
     ) {
         let (bytes, tag) = (bytes + COMMAND_OVERHEAD_BYTES, self.tag);
         self.memory.running_bytes += bytes;
@@ -355,7 +355,7 @@ pub(super) async fn execute_read(
     request: ReadRequest,
     port: &PortState,
     started_at: Deadline,
-) -> Result<Outcome> {
+) -> Result<Outcome<'_>> {
     let data = request.execute(&port.compute, started_at).await?;
     Ok(Outcome::Read(request, data))
 }

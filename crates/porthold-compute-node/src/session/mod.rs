@@ -27,6 +27,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, FuturesUnordered, StreamExt};
+use porthold_client::LateReply;
 use porthold_compute::{CommitOrder, Position};
 use porthold_core::metrics::{WaitList, track_waits};
 use porthold_core::{Deadline, Error, Lsn, Result};
@@ -88,12 +89,14 @@ enum Class {
     Other,
 }
 
-enum Outcome {
+enum Outcome<'a> {
     Read(ReadRequest, ReadData),
     Commit(Lsn),
     ForwardedCommit(Lsn),
     /// The id and the error of a commit that `PRIMARY` sent, and that got no reply.
-    UnansweredCommit(Box<[u8]>, Error),
+    UnansweredCommit(Box<[u8]>, Error, Box<LateReply<'a>>),
+    /// Whether its reply has arrived after all. It has no reply of its own.
+    LateReply(bool),
     Encoded(Vec<u8>),
     /// The result of a [`Confirmation`], which has no reply of its own.
     LogEnd(Result<Lsn>),
@@ -102,8 +105,8 @@ enum Outcome {
 }
 
 /// A command that has ended.
-struct Completion {
-    result: Result<Outcome>,
+struct Completion<'a> {
+    result: Result<Outcome<'a>>,
     /// Its part of `SessionMemory::running_bytes`.
     bytes: usize,
     tag: Option<u64>,
@@ -116,12 +119,12 @@ struct Completion {
 
 /// Returns `command` as a running command that has reserved `bytes`.
 fn box_command<'a>(
-    command: impl Future<Output = Result<Outcome>> + Send + 'a,
+    command: impl Future<Output = Result<Outcome<'a>>> + Send + 'a,
     bytes: usize,
     tag: Option<u64>,
     start: Option<RequestStart>,
     is_loading_read: bool,
-) -> BoxFuture<'a, Completion> {
+) -> BoxFuture<'a, Completion<'a>> {
     let complete =
         move |(result, waits)| Completion { result, bytes, tag, start, waits, is_loading_read };
     track_waits(command).map(complete).boxed()
@@ -163,8 +166,8 @@ pub(crate) struct Session<'a> {
     counters: &'a LoopMetrics,
     state: SessionState,
     /// The running commands. While `tagged` has any, `ordered` has at most a final error.
-    ordered: FuturesOrdered<BoxFuture<'a, Completion>>,
-    tagged: FuturesUnordered<BoxFuture<'a, Completion>>,
+    ordered: FuturesOrdered<BoxFuture<'a, Completion<'a>>>,
+    tagged: FuturesUnordered<BoxFuture<'a, Completion<'a>>>,
     /// The most commands that `ordered` has had. It keeps room for the result of each.
     max_ordered_count: usize,
     /// The running commands that wait only for pages.
@@ -181,6 +184,8 @@ pub(crate) struct Session<'a> {
     /// Whether commits have waited at the limit of running ones since the input was last drained.
     pub(crate) is_deep_pipeline: bool,
     confirmation: Option<Confirmation>,
+    /// Of the only attempt of `SessionState::unanswered_commit_id` that got no reply.
+    late_reply: Option<Box<LateReply<'a>>>,
     /// The tagged `LATEST` reads since the replies were last polled.
     latest_reads: Vec<LatestRead>,
     immediate_reads: Option<ImmediateReads>,
@@ -206,6 +211,7 @@ impl<'a> Session<'a> {
             commit_backlog: None,
             is_deep_pipeline: false,
             confirmation: None,
+            late_reply: None,
             latest_reads: Vec::new(),
             immediate_reads: None,
             memory,
@@ -501,11 +507,15 @@ impl<'a> Session<'a> {
                     self.put_commit(tag, lsn, output);
                 }
                 Ok(Outcome::ForwardedCommit(lsn)) => self.put_commit(tag, lsn, output),
-                Ok(Outcome::UnansweredCommit(id, error)) => {
+                Ok(Outcome::UnansweredCommit(id, error, late_reply)) => {
                     if tag.is_none() {
-                        self.state.unanswered_commit_id = Some(id);
+                        let is_first = self.state.unanswered_commit_id.replace(id).is_none();
+                        self.late_reply = is_first.then_some(late_reply);
                     }
                     self.put_error(tag, &error, output);
+                }
+                Ok(Outcome::LateReply(has_arrived)) => {
+                    self.state.unanswered_commit_id.take_if(|_| has_arrived);
                 }
                 Ok(Outcome::Encoded(reply)) => {
                     put_tag(tag, output);
@@ -537,7 +547,7 @@ impl<'a> Session<'a> {
     }
 
     #[inline]
-    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Completion>> {
+    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Completion<'a>>> {
         match (self.tagged.is_empty(), self.ordered.is_empty()) {
             (false, _) => self.tagged.poll_next_unpin(context),
             (true, false) => self.ordered.poll_next_unpin(context),
