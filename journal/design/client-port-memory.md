@@ -3,7 +3,7 @@
 **Problem.** The port refused work past 256 MiB of shared buffers, but that had three gaps. Each connection also had 128 KiB of its own, and 256 KiB of
 errors, with no bound on the sum. One budget served both tokens, and reads and commits alike. TLS records, the parser's argument list and spare capacity were not counted.
 
-**Decision.** Admission stays as it was, since a refusal is cheaper for a client than a closed connection. Three rules are added:
+**Decision.** Admission stays as it was, since a refusal is cheaper for a client than a closed connection. Four rules are added:
 
 1. The read-only token stops at half of each budget. A commit that does not fit falls back to a reserve of 5/8, which holds the largest commit twice.
    An incomplete request counts as a commit by its name.
@@ -11,8 +11,19 @@ errors, with no bound on the sum. One budget served both tokens, and reads and c
    A hit cannot be refused in advance, because only the socket shows whether its reply must be kept. So a full share closes its largest connection.
    The charge moves in steps of 4 KiB, and a turn that keeps nothing never locks the ledger.
 3. A loop with over 256 connections frees spare capacity after each turn. Charging for it would evict idle clients that once sent a pipeline.
+4. A turn of the read-only token ends after 8 requests other than reads. Without it, the three commits after 4,000 pipelines of invalid commands took 2.7 s.
 
 The kernel's send buffers count against a container too, so the read-only token gets `TCP_NOTSENT_LOWAT`.
+
+## Cost
+
+The replica's CPU time for each query, in µs, from `porthold bench`: payments, 200,000 pages, a cache of 256 MiB, 10,000 queries and 500 commits a second, 64 connections and 6 s,
+with every process on 3 cores of a busy machine. The builds ran alternately, before rule 4. The old one is the tree at the start of this release's fixes. The difference is within the noise.
+
+| Interface | Old | New |
+|---|---|---|
+| RESP | 39.6, 33.3, 35.8 | 34.7, 40.7, 38.5 |
+| The Rust client | 19.8, 23.5, 20.9 | 22.2, 20.6, 22.3 |
 
 ## Options that lost
 

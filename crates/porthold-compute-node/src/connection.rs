@@ -21,6 +21,9 @@ pub(crate) const RECEIVE_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 /// A turn executes no further request once it has produced this much.
 pub(crate) const TURN_OUTPUT_BYTES: usize = 256 << 10;
+/// Nor does it once the read-only token has sent this many requests other than reads. One of a few bytes,
+/// such as `INFO`, can take as long as a hundred reads.
+const MAX_AUXILIARY_REQUESTS: usize = 8;
 /// A client that transfers less than this within the stall timeout has stalled.
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
 /// A connection is closed after this much output without a token: about 130 refusals.
@@ -306,6 +309,7 @@ impl<'a> Connection<'a> {
         self.is_scheduled = false;
         scratch.output.clear();
         scratch.tagged_request_count = 0;
+        scratch.auxiliary_request_count = 0;
         if !self.turn.has_input_room && self.session.is_idle() && self.unsent.is_empty() {
             // The incomplete request can neither finish nor be skipped.
             self.session.queue_error(BUFFERS_EXHAUSTED, &mut scratch.output);
@@ -480,7 +484,10 @@ impl<'a> Connection<'a> {
     /// Offers buffered requests to the session, and returns whether it took any.
     fn execute_requests(&mut self, scratch: &mut Scratch) -> bool {
         let mut offset = 0;
-        while scratch.output.len() < TURN_OUTPUT_BYTES && offset <= RECEIVE_BYTES {
+        while scratch.output.len() < TURN_OUTPUT_BYTES
+            && offset <= RECEIVE_BYTES
+            && scratch.auxiliary_request_count < MAX_AUXILIARY_REQUESTS
+        {
             let max_request_bytes = self.get_max_request_bytes();
             let input = &self.input.as_slice()[offset..];
             if self.is_established && self.parser.is_between_requests() {

@@ -67,6 +67,8 @@ pub(crate) struct Scratch {
     packed_batch: PackedBatch,
     /// The tagged requests that the current turn has taken.
     pub(crate) tagged_request_count: usize,
+    /// The read-only token's requests in the current turn, other than reads.
+    pub(crate) auxiliary_request_count: usize,
 }
 
 /// What became of a request.
@@ -379,6 +381,7 @@ impl<'a> Session<'a> {
         }
         (self.running_class, self.tag) = (running_class, tag);
         if class != Class::Read {
+            scratch.auxiliary_request_count += usize::from(self.is_read_only());
             // The reads behind this command have not waited for the confirmation.
             self.confirmation.take_if(|confirmation| confirmation.has_failed());
         }
