@@ -1,6 +1,7 @@
 //! The task that alternates between following the log and writing it.
 
 use std::iter;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use crate::append_queue::Batch;
 use crate::election::{Condition, Elector, Promotion, RoleChange, RoleRequest};
 use crate::metrics::Counter;
-use crate::pins::advance_horizon;
+use crate::pins::{advance_horizon, fetch_holds};
 use crate::replay::Replayer;
 use crate::sequencer::Sequencer;
 use crate::shared::Shared;
@@ -120,6 +121,8 @@ async fn write_log(
     let mut appends = FuturesOrdered::new();
     let mut retention_timer = interval(shared.config.retention_interval);
     retention_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut holds_fetch = pin!(fetch_holds(shared));
+    let mut has_fetched_holds = false;
     let mut resign_at = None;
     let mut retired_batches: Vec<Batch> = Vec::new();
     let mut is_log_stalled = false;
@@ -152,7 +155,8 @@ async fn write_log(
         let has_commits = shared.inbox.lock().set_wakeup_count(wakeup_count);
         tokio::select! {
             biased;
-            _ = retention_timer.tick(), if resign_at.is_none() => {
+            () = &mut holds_fetch, if !has_fetched_holds => has_fetched_holds = true,
+            _ = retention_timer.tick(), if has_fetched_holds && resign_at.is_none() => {
                 let expired_lsn = replayer.advance_retention_clock();
                 advance_horizon(&mut *lock_sequencer(OPERATIONS_PER_YIELD)?, expired_lsn, shared.get_unix_ms());
             }

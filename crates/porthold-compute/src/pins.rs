@@ -7,8 +7,11 @@
 use std::time::Duration;
 
 use porthold_core::{Deadline, Error, Lsn, Pin, Result, Retention, RunningClock};
+use porthold_routing::ATTEMPT_TIMEOUT;
+use tokio::time::sleep;
 
 use crate::sequencer::{Decision, OVERLOADED, Sequencer};
+use crate::shared::{RETRY_DELAY, Shared};
 use crate::{Compute, PendingCommit};
 
 /// The largest number of live pins. Every retention record lists them all.
@@ -37,6 +40,7 @@ impl Compute {
             self.shared.cache.snapshot_at(lsn)?;
         }
         self.shared.log.hold_snapshot(lsn);
+        self.shared.feed.hold_snapshot(lsn);
         Ok(())
     }
 
@@ -123,7 +127,9 @@ impl Compute {
     ) -> Result<T> {
         let (pending, result) = self.shared.run_sequenced(None, |sequencer| {
             // An overloaded log still takes these records: removing a pin is what frees space.
-            if !sequencer.can_admit(deadline) {
+            if !sequencer.has_retention_capacity()
+                || !sequencer.estimate_log_wait().can_meet(deadline)
+            {
                 return Err(OVERLOADED);
             }
             if expire_pins(sequencer, self.shared.get_unix_ms()) {
@@ -172,10 +178,18 @@ impl PinTimer {
     }
 }
 
+/// Returns once the log itself has answered a status request. A relayed status omits the held LSN, so
+/// a new primary must not advance the horizon before then.
+pub(crate) async fn fetch_holds(shared: &Shared) {
+    while shared.log.read_status(Deadline::now() + ATTEMPT_TIMEOUT).await.is_err() {
+        sleep(RETRY_DELAY).await;
+    }
+}
+
 /// Appends a retention record if the horizon can move towards `expired_lsn`, a pin has expired, or
 /// the pins' remaining time is due to be saved.
 pub(crate) fn advance_horizon(sequencer: &mut Sequencer, expired_lsn: Lsn, now_unix_ms: u64) {
-    if sequencer.queue.is_full() {
+    if !sequencer.has_retention_capacity() {
         return;
     }
     let is_counting =

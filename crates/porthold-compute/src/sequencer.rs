@@ -27,6 +27,8 @@ use crate::transaction::{CheckedTransaction, Operation, Transaction, hash_commit
 use crate::write_lock::LockQueue;
 
 pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
+/// A full queue takes retention records until this many are in flight, which is about 1 MiB at most.
+const RESERVED_RETENTION_RECORDS: usize = 32;
 
 /// What the sequencer decided. It holds only once `durability` is confirmed.
 #[derive(Debug)]
@@ -92,6 +94,8 @@ pub(crate) struct Sequencer {
     /// The retention state at `queue.end_lsn`, less the time that `pin_timer` has counted since.
     pub retention: Retention,
     pub pin_timer: PinTimer,
+    /// The end LSNs of the last [`RESERVED_RETENTION_RECORDS`] retention records, ascending.
+    retention_lsns: VecDeque<Lsn>,
     /// Storage for the inbox's requests. Empty between calls.
     pub request_buffer: Vec<Request>,
     pub ids: CommitIdTable,
@@ -122,6 +126,7 @@ impl Sequencer {
             writer,
             pin_timer: PinTimer::new(config.retention_interval),
             retention,
+            retention_lsns: VecDeque::new(),
             request_buffer: Vec::new(),
             ids,
             lock: LockQueue::default(),
@@ -240,7 +245,20 @@ impl Sequencer {
     /// Appends a record with the current `retention`.
     pub fn append_retention(&mut self) -> Decision {
         let encode = |batch: &mut Batch| encode_retention(&mut batch.bytes, &self.retention);
-        Decision { durability: self.queue.push_record(encode), verdict: Verdict::Appended }
+        let durability = self.queue.push_record(encode);
+        if self.retention_lsns.len() == RESERVED_RETENTION_RECORDS {
+            self.retention_lsns.pop_front();
+        }
+        self.retention_lsns.push_back(durability.lsn);
+        Decision { durability, verdict: Verdict::Appended }
+    }
+
+    /// Returns whether a retention record may join the queue. Commits cannot use up this capacity,
+    /// since these records free the space that they fill.
+    pub fn has_retention_capacity(&self) -> bool {
+        !self.queue.is_full()
+            || self.retention_lsns.len() < RESERVED_RETENTION_RECORDS
+            || self.retention_lsns[0] <= self.queue.durable_lsn
     }
 
     /// Removes the oldest batch from the overlay. It must be durable and published, and the inbox

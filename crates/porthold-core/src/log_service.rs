@@ -376,6 +376,10 @@ pub trait LogFeed: Send + Sync + 'static {
     /// As [`LogService::signal_demand`].
     fn signal_demand(&self) {}
 
+    /// Passes a [hold](LogService::hold_snapshot) to the feed's source, which may reach the log when
+    /// this compute does not.
+    fn hold_snapshot(&self, _lsn: Lsn) {}
+
     /// As [`LogService::subscribe`].
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>>;
 }
@@ -391,6 +395,10 @@ impl LogFeed for Arc<dyn LogService> {
 
     fn signal_demand(&self) {
         LogService::signal_demand(&**self);
+    }
+
+    fn hold_snapshot(&self, lsn: Lsn) {
+        LogService::hold_snapshot(&**self, lsn);
     }
 
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {

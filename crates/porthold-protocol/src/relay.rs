@@ -48,7 +48,11 @@ pub enum RelayMessage {
         chunk: Bytes,
     },
     /// From a child, at any time after `Accepted`.
-    StatusRequest,
+    StatusRequest {
+        /// The lowest LSN that the child's subtree has held since its last request. It is an optional
+        /// suffix, which a relay of protocol version 7 ignores.
+        held_lsn: Option<Lsn>,
+    },
     /// The answer to the oldest unanswered request: a status and the id of the epoch of its end, or
     /// `None` if the log did not answer.
     Status(Option<(LogStatus, EpochId)>),
@@ -81,7 +85,12 @@ impl RelayMessage {
                 output.put_u64_le(end.epoch_id.0);
                 output.put_slice(chunk);
             }
-            Self::StatusRequest => output.put_u8(STATUS_REQUEST),
+            Self::StatusRequest { held_lsn } => {
+                output.put_u8(STATUS_REQUEST);
+                if let Some(lsn) = held_lsn {
+                    output.put_u64_le(lsn.0);
+                }
+            }
             Self::Demand => output.put_u8(DEMAND),
             Self::Status(answer) => {
                 output.put_u8(STATUS);
@@ -123,7 +132,7 @@ impl RelayMessage {
                 },
                 chunk: body,
             },
-            STATUS_REQUEST => Self::StatusRequest,
+            STATUS_REQUEST => Self::StatusRequest { held_lsn: read_lsn(&mut body) },
             DEMAND => Self::Demand,
             STATUS if body.is_empty() => Self::Status(None),
             STATUS => {
@@ -183,7 +192,8 @@ mod tests {
             RelayMessage::Path(vec!["replica-0".into(), "replica-3".into()]),
             RelayMessage::Refused(Error::TooOld { lsn: Lsn(1), horizon: Lsn(2) }),
             RelayMessage::Records { start_lsn: Lsn(9), end, chunk: Bytes::from_static(b"abc") },
-            RelayMessage::StatusRequest,
+            RelayMessage::StatusRequest { held_lsn: None },
+            RelayMessage::StatusRequest { held_lsn: Some(Lsn(7)) },
             RelayMessage::Demand,
             RelayMessage::Status(None),
             RelayMessage::Status(Some((LogStatus::default(), EpochId(0)))),

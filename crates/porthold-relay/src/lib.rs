@@ -92,6 +92,10 @@ impl LogFeed for RelayedLog {
         self.0.signal_demand();
     }
 
+    fn hold_snapshot(&self, lsn: Lsn) {
+        self.0.hold_snapshot(lsn);
+    }
+
     fn subscribe(&self, start_lsn: Lsn) -> BoxStream<'static, Result<LogBatch>> {
         subscription::subscribe(self.0.clone(), start_lsn)
     }

@@ -83,7 +83,10 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
         tokio::select! {
             biased;
             message = link.read_message() => match message? {
-                RelayMessage::StatusRequest if answers.len() < MAX_ROUND_COUNT => {
+                RelayMessage::StatusRequest { held_lsn } if answers.len() < MAX_ROUND_COUNT => {
+                    if let Some(lsn) = held_lsn {
+                        shared.hold_snapshot(lsn);
+                    }
                     answers.push_back(shared.answer_status(Instant::now() + STATUS_TIMEOUT));
                 }
                 RelayMessage::Demand => {

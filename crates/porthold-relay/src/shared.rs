@@ -44,6 +44,8 @@ pub(crate) struct Parent {
     /// The computes that its records pass through, itself included.
     pub path: Mutex<Vec<String>>,
     pub statuses: Rounds<(), Answer>,
+    /// The lowest LSN that was held since the last status request.
+    pub unsent_held_lsn: Mutex<Option<Lsn>>,
     /// Makes the connection send a signal of demand.
     pub demand: Notify,
     /// Whether the log has answered a request that this compute sent after the parent accepted it.
@@ -77,6 +79,15 @@ impl Shared {
             }
         }
         Ok(())
+    }
+
+    /// Sends a hold to the log and through the parent, since only one of them may be reachable.
+    pub fn hold_snapshot(&self, lsn: Lsn) {
+        self.log.hold_snapshot(lsn);
+        if let Some(parent) = &*self.parent.lock() {
+            let mut unsent_lsn = parent.unsent_held_lsn.lock();
+            *unsent_lsn = unsent_lsn.iter().copied().chain([lsn]).min();
+        }
     }
 
     /// Asks the source of the records not to batch them.

@@ -87,7 +87,8 @@ fn read_chunks(
                 }
                 Some(round) = new_rounds.next(), if rounds.len() < MAX_ROUND_COUNT => {
                     rounds.push_back((round, Instant::now()));
-                    Event::Send(RelayMessage::StatusRequest)
+                    let held_lsn = parent.unsent_held_lsn.lock().take();
+                    Event::Send(RelayMessage::StatusRequest { held_lsn })
                 }
                 message = link.read_message() => Event::Received(message),
             };

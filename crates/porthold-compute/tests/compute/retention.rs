@@ -136,3 +136,44 @@ async fn newest_commit_stays_readable_after_a_restart_until_it_is_superseded() {
     sleep_seconds(50).await;
     assert_eq!(restarted.read_number(Position::At(newest), 1).await, Ok((2, newest)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_append_queue_does_not_stop_the_horizon_or_pin_changes() {
+    let cluster = Cluster::new();
+    let primary = cluster.start_primary_with(|config| config.max_bytes_in_flight = 1).await;
+    let old = primary.run_commit("a", &[create_write(1, 1)]).await.unwrap();
+    let new = primary.run_commit("b", &[create_write(1, 2)]).await.unwrap();
+    primary.pin(old, Duration::from_secs(5), create_deadline()).await.unwrap();
+    let pin = primary.pin(old, Duration::from_secs(1000), create_deadline()).await.unwrap();
+    primary.log.gates().append.requests.set_delay(Duration::from_millis(1370));
+    let fill_queue = async {
+        for index in 0.. {
+            if primary.run_commit(&index.to_string(), &[create_write(2, 1)]).await.is_err() {
+                run_until_idle().await;
+            }
+        }
+    };
+    let check_retention = async {
+        sleep_seconds(10).await;
+        assert_eq!(cluster.log.get_status().retention.pins.len(), 1);
+        primary.unpin(pin, create_deadline()).await.unwrap();
+        sleep_seconds(60).await;
+        assert!(cluster.log.get_status().retention.horizon >= new);
+    };
+    tokio::select! {
+        biased;
+        () = fill_queue => {}
+        () = check_retention => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_log_bounds_the_retention_records_in_a_full_queue() {
+    let primary = Cluster::new().start_primary_with(|config| config.max_bytes_in_flight = 1).await;
+    primary.log.gates().append.requests.hold_all();
+    let ttl = Duration::from_secs(1000);
+    let pins = (0..40).map(|_| primary.pin(Lsn(0), ttl, create_deadline()));
+    let results = futures::future::join_all(pins).await;
+    let refusals = results.iter().filter(|result| matches!(result, Err(Error::Overloaded { .. })));
+    assert_eq!(refusals.count(), 8);
+}

@@ -6,7 +6,6 @@ nodes then keep every version of the load, although it overwrites the same 8 MiB
 With --control, 4 connections have at most 32 MiB in flight, and commit at the same rate.
 """
 
-# trigger: depends on timing
 import os
 import random
 import sys

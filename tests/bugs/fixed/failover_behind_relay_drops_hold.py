@@ -5,7 +5,7 @@ held LSN. Once it is the primary, its first retention record moves the horizon p
 The log and the reader's node run without a fault. The control has six replicas, and so no relay.
 """
 
-# trigger: depends on timing
+# cores: 4
 import sys
 import time
 import uuid
