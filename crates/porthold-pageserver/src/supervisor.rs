@@ -114,20 +114,27 @@ async fn verify_history(shared: &Shared, store: &Store) -> Result<LogStatus> {
 /// Returns once the log lacks this node's history. A subscription past the log's end only waits.
 ///
 /// Until then, a store that cannot write takes its horizon from the log's status: the record that
-/// lets it free space may be behind more changes than it can ingest.
+/// lets it free space may be behind more changes than it can ingest. So does a store that has applied
+/// the whole log, since a restart does not replay a flushed record whose grace period had not ended.
 async fn wait_for_divergence(shared: &Shared, store: &Store) -> Error {
+    let max_staleness = shared.cluster.settings.max_staleness;
     let mut pending_horizons = PendingHorizons::default();
+    let mut applied_horizons = PendingHorizons::default();
     loop {
-        let log_horizon = match verify_history(shared, store).await {
-            Ok(status) => status.retention.horizon,
+        let (log_horizon, end_lsn) = match verify_history(shared, store).await {
+            Ok(status) => (status.retention.horizon, status.end_lsn),
             Err(error) => return error,
         };
         shared.adopt_incarnation().await;
-        pending_horizons.defer_horizon(log_horizon, shared.cluster.settings.max_staleness);
+        pending_horizons.defer_horizon(log_horizon, max_staleness);
+        if store.get_progress().applied_lsn >= end_lsn {
+            applied_horizons.defer_horizon(log_horizon, max_staleness);
+        }
         let cannot_write = shared.failed_flush_count.load(Relaxed) > 0
             || store.get_flush_delay().is_some()
             || store.is_blocked_by_failed_merge();
-        if let Some(horizon) = pending_horizons.take_due_horizon().filter(|_| cannot_write) {
+        let unapplied_horizon = pending_horizons.take_due_horizon().filter(|_| cannot_write);
+        if let Some(horizon) = unapplied_horizon.max(applied_horizons.take_due_horizon()) {
             // A restore can lower the log's horizon.
             store.raise_horizon(horizon.min(log_horizon).min(store.get_progress().applied_lsn));
         }

@@ -334,3 +334,17 @@ async fn a_copy_of_another_history_does_not_rebuild_before_the_history_check() {
     service.wait_for_state(0, NodeState::Failed).await;
     assert_eq!(list_runs(&service.locate_directory(0)), paths);
 }
+
+#[tokio::test]
+async fn a_node_that_restarts_in_the_grace_period_adopts_the_horizon() {
+    let mut service = Service::start(|spec| {
+        spec.copy_count = 1;
+        spec.settings.max_staleness = Duration::from_secs(1);
+    })
+    .await;
+    let horizon = service.write_pages(10);
+    service.log.commit_retention(&Retention { horizon, pins: Vec::new() });
+    service.stop_node(0).await;
+    service.start_node(0).await;
+    wait_until(|| service.get_metric(0, "horizon_lsn") == horizon.0).await;
+}

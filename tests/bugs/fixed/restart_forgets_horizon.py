@@ -4,7 +4,6 @@ The record is in its runs, so it is not replayed, and the horizon that waited fo
 While the database is idle, the node then never frees discarded data. With --control, it restarts after the grace period.
 """
 
-# trigger: depends on timing
 import signal
 import time
 
