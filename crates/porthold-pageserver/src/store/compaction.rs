@@ -121,7 +121,8 @@ impl Store {
         horizon: Lsn,
     ) -> Result<()> {
         self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
-        let outcome = self.merge_runs(&inputs, later_runs, horizon);
+        let outcome = (self.check_merge_space(&inputs, later_runs))
+            .and_then(|()| self.merge_runs(&inputs, later_runs, horizon));
         if inputs[0].index.start_lsn == Lsn(0) {
             let _files = self.files_lock.lock();
             // After a success, another merge may already have claimed the output.

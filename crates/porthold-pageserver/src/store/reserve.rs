@@ -86,6 +86,28 @@ impl Store {
         Ok(())
     }
 
+    /// Fails if the output of a merge of `inputs` cannot fit. The attempt would fill the disk, which a
+    /// log node may share.
+    pub(super) fn check_merge_space(
+        &self,
+        inputs: &[Arc<Run>],
+        later_runs: &[Arc<Run>],
+    ) -> Result<()> {
+        let free_bytes = self.directory.measure_free_bytes().unwrap_or(u64::MAX);
+        if count_block_bytes(inputs) <= free_bytes {
+            return Ok(());
+        }
+        let data_bytes = estimate_data_bytes(inputs, later_runs)?;
+        // The margin is for the estimate's error.
+        if data_bytes - data_bytes / 16 > free_bytes {
+            return Err(Error::Unavailable(format!(
+                "no space for a merge of about data_bytes={data_bytes}: the disk has \
+                 free_bytes={free_bytes}"
+            )));
+        }
+        Ok(())
+    }
+
     fn find_exceeded_reserve(&self, memtable: &Memtable) -> Result<Option<u64>> {
         let flush_bytes = memtable.get_size_bytes() as u64;
         let (runs, available_bytes) = {

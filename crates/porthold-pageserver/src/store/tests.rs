@@ -737,6 +737,21 @@ fn a_memtable_whose_history_would_fill_the_disk_waits_for_the_horizon() {
 }
 
 #[test]
+fn a_merge_whose_output_cannot_fit_is_refused_before_it_writes() {
+    let mut fixture = Fixture::new();
+    for round in 0..8 {
+        OVERWRITING_WORKLOADS[0](&mut fixture, round);
+        fixture.store.flush().unwrap();
+    }
+    fixture.store.raise_horizon(fixture.log.end_lsn());
+    *fixture.store.directory.capacity_bytes.lock() =
+        Some(measure_directory(fixture.directory.path()) + (800 << 10));
+    let error = fixture.store.merge().unwrap_err().to_string();
+    assert!(error.contains("no space for a merge"), "error={error}");
+    fixture.check_versions();
+}
+
+#[test]
 fn a_rewrite_without_space_does_not_block_a_collection() {
     let mut fixture = Fixture::new();
     (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
