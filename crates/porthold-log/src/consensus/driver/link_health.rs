@@ -52,7 +52,7 @@ impl LinkHealth {
     }
 }
 
-/// When this node last gave up leading because of its links. Times are in election timeouts.
+/// When this node last gave up leading because of its links or its disk. Times are in election timeouts.
 #[derive(Default)]
 pub(super) struct Resignation {
     /// The time, and the backoff from it.

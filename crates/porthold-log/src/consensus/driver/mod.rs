@@ -1,5 +1,6 @@
 //! The task that drives the Raft library. It does no I/O and never touches a payload's bytes.
 
+mod disk_backlog;
 mod link_health;
 mod ready;
 
@@ -16,6 +17,7 @@ use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
+use self::disk_backlog::DiskBacklog;
 use self::link_health::{LinkHealth, Resignation};
 use self::ready::PendingWrite;
 use super::messages::{MAX_MESSAGE_BYTES, decode_message, is_bulk};
@@ -75,6 +77,7 @@ struct Driver<'a> {
     peers: BTreeMap<u64, Peer>,
     pending_writes: VecDeque<PendingWrite>,
     unwritten_bytes: u64,
+    disk_backlog: DiskBacklog,
     /// The term and the vote that were last submitted to the disk.
     saved_vote: (u64, u64),
     /// The terms in which this node has been a candidate since it last knew a leader.
@@ -141,6 +144,7 @@ pub(crate) async fn run_driver(
         peers: peers.collect(),
         pending_writes: VecDeque::new(),
         unwritten_bytes: 0,
+        disk_backlog: DiskBacklog::default(),
         snapshot: None,
         leader: None,
         restore_gap,
@@ -254,6 +258,28 @@ impl Driver<'_> {
         }
     }
 
+    /// Makes [`Self::can_lead`] false for a while, if appends wait only for this leader's disk.
+    fn check_disk_backlog(&mut self) {
+        let raft = &self.raft.raft;
+        let (election_ticks, last_index) = (raft.election_timeout(), raft.raft_log.last_index());
+        let has_whole_log =
+            |id: &u64| raft.prs().get(*id).is_some_and(|progress| progress.matched == last_index);
+        // The others must be a majority by themselves.
+        let is_bottleneck = self.leader.is_some()
+            && self.unwritten_bytes >= MAX_BACKLOG_BYTES
+            && self.peers.len() >= 2
+            && self.peers.keys().all(has_whole_log);
+        self.disk_backlog.advance_tick(is_bottleneck);
+        if self.disk_backlog.is_stalled(election_ticks)
+            && self.resignation.try_resign(self.tick_count / election_ticks)
+        {
+            tracing::warn!(
+                unwritten_bytes = self.unwritten_bytes,
+                "the disk is slower than those of all other log nodes, so the leader resigns"
+            );
+        }
+    }
+
     /// Returns whether this tick counts towards the election timeout. An election waits for the
     /// disks of the candidate and of a voter, so it would never finish within a fixed timeout.
     fn should_advance_timer(&self) -> bool {
@@ -268,6 +294,7 @@ impl Driver<'_> {
     fn handle_tick(&mut self) {
         self.tick_count += 1;
         self.check_links();
+        self.check_disk_backlog();
         // The library panics in a campaign if its applied index is below the log's start.
         let can_campaign = self.find_unapplied_snapshot().is_none();
         if !can_campaign {
