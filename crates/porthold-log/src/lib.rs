@@ -5,6 +5,7 @@
 
 mod commit_ids;
 mod consensus;
+mod copy_holds;
 mod flow_control;
 mod identity;
 mod index;

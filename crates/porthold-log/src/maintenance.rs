@@ -37,7 +37,7 @@ impl Maintenance {
         shared.expired_commit_lsn.store(expired_lsn, Ordering::Relaxed);
         let previous = storage.manifest.get_contents();
         let retained_lsn = find_truncation_lsn(shared, storage);
-        truncate_log(storage, retained_lsn.0, shared.applied_index.load(Ordering::Relaxed))?;
+        truncate_log(storage, retained_lsn.0, find_truncation_index(shared))?;
         run_in_time_slices(|| self.recorder.record_outcomes(shared, storage))?;
         if self.step_count.is_multiple_of(STEPS_PER_MANIFEST_SYNC) {
             save_progress(shared, storage)?;
@@ -124,6 +124,14 @@ fn find_truncation_lsn(shared: &Shared, storage: &Storage) -> Lsn {
     let lowest = lowest.min(Lsn(storage.table.read().get_committed().end_lsn));
     // A copy that is rebuilding reports less than it once did.
     shared.retention_clocks.lock().applied.advance(lowest).min(lowest)
+}
+
+/// Returns the last entry that neither Raft nor a recovering node needs. A low disk ignores the latter.
+fn find_truncation_index(shared: &Shared) -> u64 {
+    let applied_index = shared.applied_index.load(Ordering::Relaxed);
+    let is_disk_low = shared.is_disk_low.load(Ordering::Relaxed);
+    let held_index = shared.copy_holds.find_held_index().filter(|_| !is_disk_low);
+    held_index.map_or(applied_index, |index| index.min(applied_index))
 }
 
 /// Records how much of the log is durable here, and how much is committed. Both outlive a power

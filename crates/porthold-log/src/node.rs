@@ -121,6 +121,7 @@ pub async fn start_node_with_options(
         is_id_budget_full: Default::default(),
         is_disk_low: Default::default(),
         is_disk_full: Default::default(),
+        copy_holds: Default::default(),
         is_ingest_stopped: Default::default(),
         failure: Default::default(),
         stop: Default::default(),

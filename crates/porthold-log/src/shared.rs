@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::LogOptions;
 use crate::commit_ids::ArchiveIndex;
 use crate::consensus::ConsensusHandle;
+use crate::copy_holds::CopyHolds;
 use crate::flow_control::FlowControl;
 use crate::index::PageIndex;
 use crate::metrics::SyncTimer;
@@ -73,6 +74,7 @@ pub(crate) struct Shared {
     /// What each page node has reported since this node started.
     pub durable_reports: Mutex<BTreeMap<String, Lsn>>,
     pub page_copies: PageCopies,
+    pub copy_holds: CopyHolds,
     pub retention_clocks: Mutex<RetentionClocks>,
     /// The LSN of a commit that is at least `retention` old.
     pub expired_commit_lsn: AtomicU64,

@@ -122,11 +122,13 @@ impl LogPeer for PeerService {
         let LogEntriesRequest { mut previous_index, mut previous_term, through_index, .. } =
             request.into_inner();
         spawn_handler(&self.0, MemoryAccount::default(), |shared, replies| async move {
+            let hold = shared.copy_holds.add_hold(previous_index);
             while previous_index < through_index {
                 let indexes = previous_index + 1..through_index.saturating_add(1);
                 let (header, payload) = read_entries(&shared, indexes, previous_term).await?;
                 previous_index += header.entries.len() as u64;
                 previous_term = header.entries.last().map_or(previous_term, |entry| entry.term);
+                hold.advance_to(previous_index);
                 replies.send(header, payload).await?;
             }
             Ok(())

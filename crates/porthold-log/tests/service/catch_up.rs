@@ -4,11 +4,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use porthold_core::{LogService, Lsn, PageId};
+use porthold_net::{TrafficClass, Transport};
+use porthold_protocol::log_codec::{PacketReader, encode_database};
+use porthold_protocol::wire::log_peer_client::LogPeerClient;
+use porthold_protocol::wire::{LogEntries, LogEntriesRequest, LogRequest};
 use porthold_protocol::{AdminCommand, NodeState};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use tokio::time::{Instant, sleep};
 
-use crate::cluster::{REFUSAL_PERIOD, TestCluster, create_deadline, wait_until};
+use crate::cluster::{CLIENT, REFUSAL_PERIOD, TIMEOUT, TestCluster, create_deadline, wait_until};
 use crate::history::{History, create_patch};
 use crate::truncation::{report_both, wait_for_truncation};
 
@@ -187,5 +191,44 @@ async fn recovery_stops_on_a_full_disk_and_resumes_once_the_others_truncate() {
         cluster.wait_until_running().await;
         history.write_commits(1).await;
         history.check_log(&cluster.connect_to_node(2), history.commits[139].lsn).await;
+    }
+}
+
+#[tokio::test]
+async fn source_truncates_no_entry_that_a_running_copy_needs() {
+    let cluster = TestCluster::start_with(|cluster| {
+        cluster.options.election_timeout = TIMEOUT;
+        cluster.config.settings.log_retention = Duration::ZERO;
+    })
+    .await;
+    let log = cluster.connect("primary");
+    let mut history = History::open(&log).await;
+    // More than the connection's window and the handler's buffers.
+    for _ in 0..100 {
+        write_large_commit(&mut history).await;
+    }
+    let [source, other, _] = cluster.list_roles().await;
+    let config = cluster.create_config(CLIENT);
+    let address = &config.nodes[source].address;
+    let channel = Transport::default().connect_as(TrafficClass::Background, address).unwrap();
+    let mut stub = LogPeerClient::new(channel);
+    let database = encode_database(config.database);
+    let request = LogRequest { database: database.clone(), ..LogRequest::default() };
+    let through_index = stub.get_summary(request).await.unwrap().into_inner().commit_index;
+    let incarnation = config.get_incarnation().0;
+    let request = LogEntriesRequest { database, incarnation, through_index, ..Default::default() };
+    let stream = stub.fetch_entries(request).await.unwrap().into_inner();
+    let mut reader = PacketReader::<LogEntries>::new(config.database, stream);
+    let mut read_entries =
+        async || reader.read_packet(TIMEOUT).await.unwrap().0.entries.len() as u64;
+    let mut copied_index = read_entries().await;
+
+    report_both(&log, history.get_end_lsn());
+    sleep(REFUSAL_PERIOD).await;
+    while copied_index < through_index {
+        copied_index += read_entries().await;
+    }
+    for index in [source, other] {
+        wait_for_truncation(&cluster, index, history.commits[90].lsn).await;
     }
 }

@@ -5,7 +5,6 @@ the copy, which starts again from a new snapshot, for as long as the load lasts.
 log has no fault tolerance. With --control, the round trip is 10 ms.
 """
 
-# trigger: depends on timing
 import contextlib
 import os
 import queue
