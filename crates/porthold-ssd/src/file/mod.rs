@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, fstatvfs, statx};
+use rustix::io::Errno;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -25,7 +26,8 @@ use crate::disk::Disk;
 use crate::layout::BLOCK_BYTES;
 
 const OPEN_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The free space that the file leaves to other programs, or its own size if that is less.
+/// The free space that the file leaves to other programs, and that a log node needs. On a file system
+/// that is no larger than this, it leaves as much as it allocates.
 const MIN_FREE_BYTES: u64 = 1 << 30;
 
 pub(crate) struct DirectFile {
@@ -110,15 +112,48 @@ fn open_private_file(path: &Path) -> io::Result<File> {
 
 impl FileWriter {
     /// Reserves the whole file. A write into a hole would lock out the reads, and could fill the disk.
+    /// Without `fallocate` the file stays sparse, and each write repeats the check of the free space.
     fn allocate_file(&self) -> io::Result<()> {
         let mut is_allocated = self.is_allocated.lock();
         if *is_allocated {
             return Ok(());
         }
-        let missing_bytes = self.file_bytes.saturating_sub(self.file.metadata()?.blocks() * 512);
+        let metadata = self.file.metadata()?;
+        let allocated_bytes = metadata.blocks() * 512;
+        // XFS needs free space for the whole range of `fallocate`, even where it is allocated.
+        let offset = if allocated_bytes >= metadata.len() { metadata.len() } else { 0 };
+        if offset >= self.file_bytes {
+            *is_allocated = true;
+            return Ok(());
+        }
+        let missing_bytes = self.file_bytes.saturating_sub(allocated_bytes);
+        let reserved_bytes = self.compute_reserved_bytes(missing_bytes)?;
+        self.check_free_bytes(missing_bytes + reserved_bytes)?;
+        let length = self.file_bytes - offset;
+        let outcome = match fallocate(&self.file, FallocateFlags::empty(), offset, length) {
+            Err(Errno::OPNOTSUPP) => return self.file.set_len(self.file_bytes),
+            Err(error) => Err(error.into()),
+            // Another tier may have passed the same check concurrently.
+            Ok(()) => self.check_free_bytes(reserved_bytes),
+        };
+        if outcome.is_err() {
+            // A failed `fallocate` keeps what it has allocated.
+            self.file.set_len(offset)?;
+        }
+        *is_allocated = outcome.is_ok();
+        outcome
+    }
+
+    /// Returns the space that must stay free after the allocation of `missing_bytes`.
+    fn compute_reserved_bytes(&self, missing_bytes: u64) -> io::Result<u64> {
+        let status = fstatvfs(&self.file)?;
+        let can_hold_log = status.f_blocks * status.f_frsize > MIN_FREE_BYTES;
+        Ok(if can_hold_log { MIN_FREE_BYTES } else { missing_bytes })
+    }
+
+    fn check_free_bytes(&self, required_bytes: u64) -> io::Result<()> {
         let status = fstatvfs(&self.file)?;
         let free_bytes = status.f_bavail * status.f_frsize;
-        let required_bytes = missing_bytes + MIN_FREE_BYTES.min(missing_bytes);
         if free_bytes < required_bytes {
             return Err(io::Error::new(
                 io::ErrorKind::StorageFull,
@@ -127,12 +162,6 @@ impl FileWriter {
                 ),
             ));
         }
-        if let Err(error) = fallocate(&self.file, FallocateFlags::empty(), 0, self.file_bytes) {
-            // It keeps what it allocated before it failed.
-            self.file.set_len(0)?;
-            return Err(error.into());
-        }
-        *is_allocated = true;
         Ok(())
     }
 
