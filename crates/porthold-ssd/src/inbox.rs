@@ -8,6 +8,8 @@ use crate::store::Candidate;
 
 /// The images may share larger allocations, and the disk could not write more of them in time.
 const MAX_CANDIDATE_COUNT: usize = 1024;
+/// A full queue drops its records only if they are this fraction of it, which amortizes the scan.
+const MIN_DROPPED_FRACTION: usize = 8;
 
 enum Target {
     /// With the range of its record in [`ChangeQueue::records`].
@@ -46,6 +48,16 @@ impl ChangeQueue {
             }
             Target::Discard(range) => Change::Discard { lsn, range },
         })
+    }
+
+    /// Frees the records. The store then removes their pages, as it does for a discard.
+    fn drop_records(&mut self) {
+        for (_, target) in &mut self.changes {
+            if let Target::Page(page, _) = *target {
+                *target = Target::Discard(PageRange { first: page, count: 1 });
+            }
+        }
+        self.records.clear();
     }
 
     /// Removes the changes at or below `lsn`, and returns them.
@@ -130,12 +142,23 @@ impl Inbox {
                 Change::Page { record, .. } => record.len(),
                 Change::Discard { .. } => 0,
             };
-            if self.changes.count_bytes() + record_bytes > self.max_queued_bytes {
+            // Every tier of a fleet overflows on the same commit, and must not read it from the log.
+            if !self.has_capacity(record_bytes)
+                && self.is_current
+                && self.changes.records.len() >= self.max_queued_bytes / MIN_DROPPED_FRACTION
+            {
+                self.changes.drop_records();
+            }
+            if !self.has_capacity(record_bytes) {
                 self.restart_queue(change.lsn());
             } else if change.lsn() > self.start_lsn {
                 self.changes.push_change(change);
             }
         }
+    }
+
+    fn has_capacity(&self, record_bytes: usize) -> bool {
+        self.changes.count_bytes() + record_bytes <= self.max_queued_bytes
     }
 
     /// Returns false if it is dropped.

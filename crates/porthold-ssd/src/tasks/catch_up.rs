@@ -1,7 +1,7 @@
 //! Moves the store over changes that the cache did not apply, after a restart or a skip.
 //!
-//! It replays the log, which keeps every page. Failing that, it drops the pages in the log's page sets.
-//! Failing that too, it drops every page. Nothing is served meanwhile.
+//! It replays the log, which keeps every page. If that fails or delays commits, it drops the pages in
+//! the log's page sets. Failing that too, it drops every page. Nothing is served meanwhile.
 
 use std::time::Duration;
 
@@ -23,6 +23,11 @@ const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const PAGE_SET_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Replay measures the log's rate each time that it has waited this long for records.
+const RATE_INTERVAL: Duration = Duration::from_millis(250);
+/// Below this rate, the log's link may be full.
+const MIN_BYTES_PER_SECOND: f64 = 8e6;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Moves the store towards `target`, which is in `lineage` as its position is. It may stop early.
 pub(super) async fn catch_up(context: &Context, target: LogPosition, lineage: &Lineage) {
@@ -61,9 +66,9 @@ async fn replay_log(context: &Context, through_lsn: Lsn, lineage: &Lineage) -> R
             && sender.send(batch).await.is_ok()
         {}
     }));
+    let mut rate = ReceiveRate::default();
     while context.lock_store().get_position().lsn < through_lsn {
-        let ended = || Err(Error::Unavailable("the log subscription ended".into()));
-        let batch = receiver.recv().await.unwrap_or_else(ended)?;
+        let batch = receive_batch(context, &mut receiver, &mut rate).await?;
         if context.shared.update_inbox(|inbox| inbox.must_clear()) {
             break;
         }
@@ -71,6 +76,50 @@ async fn replay_log(context: &Context, through_lsn: Lsn, lineage: &Lineage) -> R
         context.shared.counters.add(Counter::ReplayedBytes, batch.bytes.len() as u64);
     }
     Ok(())
+}
+
+/// The bytes that replay has received since the last measurement, and how long it waited for them.
+#[derive(Default)]
+struct ReceiveRate {
+    received_bytes: usize,
+    wait_time: Duration,
+}
+
+/// Fails if records arrive slowly while the log's commits are late: a cache must not delay those.
+async fn receive_batch(
+    context: &Context,
+    receiver: &mut mpsc::Receiver<Result<LogBatch>>,
+    rate: &mut ReceiveRate,
+) -> Result<LogBatch> {
+    loop {
+        if rate.wait_time >= RATE_INTERVAL {
+            let ReceiveRate { received_bytes, wait_time } = std::mem::take(rate);
+            let bytes_per_second = received_bytes as f64 / wait_time.as_secs_f64();
+            if bytes_per_second < MIN_BYTES_PER_SECOND && is_log_congested(context).await {
+                return Err(Error::Unavailable(format!(
+                    "the log is congested, and sends bytes_per_second={bytes_per_second:.0}"
+                )));
+            }
+        }
+        let started_at = Instant::now();
+        let outcome = timeout(RATE_INTERVAL, receiver.recv()).await;
+        rate.wait_time += started_at.elapsed();
+        if let Ok(batch) = outcome {
+            let ended = || Err(Error::Unavailable("the log subscription ended".into()));
+            let batch = batch.unwrap_or_else(ended)?;
+            rate.received_bytes += batch.bytes.len();
+            return Ok(batch);
+        }
+    }
+}
+
+/// Asks the log itself, since a relayed status omits the signal.
+async fn is_log_congested(context: &Context) -> bool {
+    let log = context.log.clone();
+    let read = AbortOnDropHandle::new(context.log_runtime.spawn(async move {
+        log.read_status(Deadline::now() + STATUS_TIMEOUT).await.is_ok() && log.is_congested()
+    }));
+    read.await.unwrap_or(false)
 }
 
 /// Applies the records of `batch` that end at or below `through_lsn`.

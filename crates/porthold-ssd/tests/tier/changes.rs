@@ -100,6 +100,22 @@ async fn reads_from_the_log_the_changes_that_overflowed_its_queue() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commit_larger_than_the_queue_removes_only_its_pages_and_reads_no_log() {
+    let mut machine = Machine::new(16 << 20);
+    machine.config.max_queued_bytes = 20_000;
+    let mut process = machine.start_warm_process(0..100).await;
+
+    let bytes = [1; 1000];
+    machine.log.commit_writes(&Vec::from_iter((0..50).map(|page| (page, 0, &bytes[..]))));
+    process.replay_log();
+    wait_until_idle().await;
+
+    assert_eq!(process.get_metric("ssd_replayed_bytes_total"), 0);
+    assert_eq!(process.count_fetches(50..100).await, 0);
+    assert!(process.count_fetches(0..50).await > 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn clearing_the_cache_wipes_the_tier_and_its_file() {
     let machine = Machine::new(16 << 20);
     let process = machine.start_warm_process(0..100).await;

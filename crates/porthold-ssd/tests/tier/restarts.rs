@@ -67,6 +67,23 @@ async fn keeps_unchanged_pages_after_the_journal_has_wrapped_many_times() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn abandons_a_slow_replay_only_if_the_log_is_congested() {
+    for (is_congested, expected_fetch_count) in [(false, 0), (true, 100)] {
+        let machine = create_stopped_machine().await;
+        machine.change_pages(0..100);
+        machine.log.gates().stream.set_delay(Duration::from_secs(1));
+        machine.log.set_congested(is_congested);
+
+        let process = machine.start_idle_process().await;
+        wait_until_idle().await;
+
+        assert_eq!(process.get_metric("ssd_serving"), 1);
+        // The journal may end before the last changes of the stopped process.
+        assert_eq!(process.count_fetches(0..400).await, expected_fetch_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn drops_only_the_changed_pages_after_a_gap_that_is_too_long_to_replay() {
     let mut machine = create_stopped_machine().await;
     machine.config.max_replay_bytes = 1000;

@@ -1,0 +1,8 @@
+# Every SSD tier read each large commit from the log
+
+- **Found by:** A tester.
+- **Symptom:** With 12 replicas and commits of 17 MiB, the log sent 19.4 copies of each commit, against 7.0 without the overflow.
+- **Cause:** A commit of over 16 MiB overflowed each tier's queue, which was then refilled from the log.
+- **Fix:** A serving tier's full queue frees its records and keeps their page numbers, and the tier drops those pages. A commit of over about 450,000 changes still overflows it.
+- **Test:** `commit_larger_than_the_queue_removes_only_its_pages_and_reads_no_log` in `porthold-ssd`, and `tests/bugs/manual/large_commit_makes_every_ssd_tier_read_the_log.py`.
+- **Cost:** Those pages are fetched again at their next read.
