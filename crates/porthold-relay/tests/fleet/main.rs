@@ -2,6 +2,7 @@
 
 mod failures;
 mod fixture;
+mod holds;
 mod restores;
 mod slow_child;
 mod verification;

@@ -13,7 +13,7 @@ from cluster import Cluster, ReplyError, wait_until
 
 CHILD = "replica-6"
 
-with Cluster("--replicas", 7, "--retention", "2s", has_network=True).create() as nodes:
+with Cluster("--replicas", 7, "--shards", 1, "--retention", "2s", has_network=True).create() as nodes:
     primary, reader = nodes.connect("primary"), nodes.connect(CHILD)
 
     def has_parent():
@@ -21,6 +21,7 @@ with Cluster("--replicas", 7, "--retention", "2s", has_network=True).create() as
         return nodes.get_metrics(CHILD)["relay_received_bytes_total"] > 0
 
     assert wait_until(has_parent, 30) is not None, f"{CHILD} has no parent"
+    reader.check_call("PAGE.READ", "LATEST", 8, 0, 8)
     if "--control" not in sys.argv:
         nodes.network.cut_links([(CHILD, name) for name in nodes.logs])
     lsn = primary.check_call("TXN.COMMIT", "deposit", "ADD", 7, 0, 100)
