@@ -254,7 +254,7 @@ impl ReadRequest {
     /// Returns whether a read of pages failed with `error` because the horizon passed its LSN, and
     /// this request accepts a newer one.
     pub(crate) fn can_restart_after(&self, error: &Error, compute: &Compute) -> bool {
-        matches!(*error, Error::TooOld { lsn, .. } if lsn < compute.cache().horizon())
+        matches!(*error, Error::TooOld { lsn, .. } if lsn < compute.get_reachable_horizon())
             && !matches!(self.position, Position::At(_))
     }
 

@@ -70,6 +70,19 @@ impl Compute {
         self.check_token(token)
     }
 
+    /// Returns the lowest LSN at which a read that accepts any new snapshot should be tried.
+    ///
+    /// That is the horizon, which passes the visible LSN while replay is paused. An unfinished import
+    /// puts it past the log's end, so a read then fails at the visible LSN instead of waiting.
+    #[inline]
+    pub fn get_reachable_horizon(&self) -> Lsn {
+        let (horizon, visible_lsn) = (self.cache().horizon(), self.cache().visible_lsn());
+        if horizon > visible_lsn && horizon > self.shared.monitor.get_last_status().end_lsn {
+            return visible_lsn;
+        }
+        horizon
+    }
+
     /// Returns a snapshot without waiting, allocating or locking, or `None` if it would wait.
     ///
     /// # Errors
@@ -85,8 +98,7 @@ impl Compute {
                 let is_fresh = shared.is_fresh();
                 let snapshot = shared.cache.snapshot();
                 self.check_token(lsn)?;
-                // The horizon passes the visible LSN while replay is paused.
-                let min_lsn = lsn.max(shared.cache.horizon());
+                let min_lsn = lsn.max(self.get_reachable_horizon());
                 Ok((is_fresh && snapshot.lsn() >= min_lsn).then_some(snapshot))
             }
             Position::At(lsn) if lsn <= shared.cache.visible_lsn() => {
@@ -110,7 +122,7 @@ impl Compute {
         let cache = self.cache();
         let min_lsn = match position {
             Position::Latest => None,
-            Position::Min(lsn) => Some(lsn.max(cache.horizon())),
+            Position::Min(lsn) => Some(lsn.max(self.get_reachable_horizon())),
             Position::At(lsn) => Some(lsn),
         };
         if let Some(lsn) = min_lsn {

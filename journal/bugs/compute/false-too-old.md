@@ -8,3 +8,6 @@ The documented reaction to that error is to drop the session's token.
 - **Fix:** (1) It waits for the replica's horizon, as other reads do, and a log node's truncation gives `OVERLOADED`. (2) `MIN` waits until the visible LSN has reached the horizon.
 - **Test:** `low_priority_read_reports_false_loss` and `lagging_replica_refuses_min_as_too_old`. The log node's error was seen once, and has no script.
 - **Cost:** A prefetch below the page service's horizon keeps its slot until the replica has that horizon, or its timeout.
+
+The first fix also waited for the horizon of an unfinished import, which replay never reaches, so `a_database_whose_import_was_interrupted_serves_nothing` got
+`TIMEOUT` instead of `TOOOLD`. A read now waits only for a horizon within the log.
