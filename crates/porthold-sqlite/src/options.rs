@@ -33,9 +33,11 @@ pub(crate) enum Location {
 pub(crate) struct ConnectionOptions {
     /// Where each read transaction starts.
     pub position: Position,
-    /// Whether the URI has no `consistency`. A read then includes every acknowledged commit on a writable
-    /// connection through a node, and in the process of an embedded primary.
+    /// Whether the URI has no `consistency`. A read then includes every acknowledged commit with
+    /// `has_primary_role` through a node, and in the process of an embedded primary.
     pub follows_primary: bool,
+    /// Whether the URI has `role=primary`, or names such a handle. `mode=ro` does not change it.
+    pub has_primary_role: bool,
     /// Bounds each wait for the cluster.
     pub timeout: Duration,
     pub is_read_only: bool,
@@ -65,7 +67,8 @@ impl ConnectionOptions {
         let flags = [
             (matches!(position, Position::Latest), "consistency=latest"),
             (!self.follows_primary && matches!(position, Position::Min(_)), "consistency=session"),
-            (is_read_only, "role=replica"),
+            (!self.has_primary_role, "role=replica"),
+            (self.has_primary_role && is_read_only, "mode=ro"),
             (allows_autocommit_returning, "autocommit_returning=1"),
             (allows_export, "allow_export=1"),
         ];
@@ -97,6 +100,7 @@ impl UriOptions {
         let mut connection = ConnectionOptions {
             position: Position::Min(Lsn(0)),
             follows_primary: true,
+            has_primary_role: false,
             timeout: DEFAULT_TIMEOUT,
             is_read_only: false,
             allows_autocommit_returning: false,
@@ -209,9 +213,11 @@ impl UriOptions {
         {
             return refuse("consistency=latest cannot replace the lsn of a Database");
         }
-        let is_writable = is_primary.unwrap_or(matches!(location, Location::Handle(_)))
+        connection.has_primary_role = is_primary.unwrap_or(matches!(location, Location::Handle(_)))
             && get_value(&format!("{INHERITED_PREFIX}role")) != Some("replica");
-        connection.is_read_only = !is_writable || lsn.is_some();
+        connection.is_read_only = !connection.has_primary_role
+            || lsn.is_some()
+            || get_value(&format!("{INHERITED_PREFIX}mode")) == Some("ro");
         connection.position = lsn.map_or(connection.position, Position::At);
         let uses_tls = uses_tls.unwrap_or(true);
         Ok(Self { location, credentials_directory, uses_tls, mode, cache_size, connection })

@@ -201,7 +201,7 @@ impl<'a> StoreReader<'a> {
             return self.take_snapshot(position, timeout);
         }
         let needs_log_end = match self.source {
-            Source::Attached(_) => !options.is_read_only,
+            Source::Attached(_) => options.has_primary_role,
             // Only the primary's own commits are visible as soon as they are acknowledged.
             Source::Embedded(compute) => {
                 compute.was_promoted()

@@ -49,6 +49,16 @@ def list_progress_counts(nodes: Cluster, connection: sqlite3.Connection) -> list
     return [len(calls)] if len(calls) > 100 else []
 
 
+def list_authorizer_actions(nodes: Cluster, connection: sqlite3.Connection) -> list:
+    """A script compiles its 65th statement after the first 64 have run, and this one fails without the row."""
+    actions = []
+    connection.set_authorizer(lambda action, *_: actions.append(action) or sqlite3.SQLITE_OK)
+    script = f"SELECT json(iif(count(*), 1, char(123))) FROM {TABLE}; " + "SELECT 1; " * 64 + "DELETE FROM refunds"
+    # The library compiles the whole script once before it takes the lock.
+    run_script(connection, script)
+    return [action for action in actions if action == sqlite3.SQLITE_DELETE][1:]
+
+
 def list_counters(nodes: Cluster, connection: sqlite3.Connection) -> list:
     def get_pending_bytes() -> float:
         return nodes.get_metrics("primary").get("commit_bytes_in_flight", 0)
@@ -66,7 +76,7 @@ def list_counters(nodes: Cluster, connection: sqlite3.Connection) -> list:
 
 def main() -> int:
     shown = {}
-    cases = [list_function_arguments, list_trigger_events, list_progress_counts, list_counters]
+    cases = [list_function_arguments, list_trigger_events, list_progress_counts, list_authorizer_actions, list_counters]
     for list_values in cases:
         with Cluster("--replicas", 1).create() as nodes:
             first, second = connect_writers(nodes, SCHEMA)

@@ -2,7 +2,7 @@
 //!
 //! The fields are located as in `private_state`. See journal/bugs/sqlite/queue-skips-hooks.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{c_char, c_void};
 use std::ptr::null;
 use std::sync::OnceLock;
@@ -13,6 +13,8 @@ use super::api::get_api;
 use super::connection::{OwnedConnection, RawConnection};
 use super::hash_table::{HashTable, NamedValue};
 use super::private_state::{TraceLayout, mark_field};
+
+pub(super) const BUILT_IN_COLLATIONS: [&str; 3] = ["BINARY", "NOCASE", "RTRIM"];
 
 static LAYOUT: OnceLock<CallbackLayout> = OnceLock::new();
 
@@ -57,6 +59,8 @@ pub(super) struct CallbackLayout {
     /// The callbacks of the update hook, and of the pre-update hook if the library has one.
     row_hooks: Option<Vec<usize>>,
     collations: Option<usize>,
+    /// The comparators of each of [`BUILT_IN_COLLATIONS`], unless an automatic extension replaces it.
+    built_in_comparators: BTreeMap<&'static str, BTreeSet<(usize, usize)>>,
     /// The table of the functions that are not built in.
     functions: Option<usize>,
 }
@@ -93,10 +97,19 @@ impl CallbackLayout {
             transaction_hooks: transaction_hooks.into_iter().collect(),
             row_hooks: row_hooks.into_iter().collect(),
             collations,
+            built_in_comparators: BTreeMap::new(),
             functions,
         };
         if !layout.can_read_collations(scratch)? {
             layout.collations = None;
+        }
+        for name in BUILT_IN_COLLATIONS {
+            // SQLite's own comparators have no argument.
+            if let Some(comparators) = layout.list_comparators(scratch, name.as_bytes())
+                && comparators.iter().all(|&(_, argument)| argument == 0)
+            {
+                layout.built_in_comparators.insert(name, comparators);
+            }
         }
         if !layout.can_read_functions(scratch)? {
             layout.functions = None;
@@ -158,8 +171,15 @@ impl CallbackLayout {
             || may_have_callback(connection, self.row_hooks.as_deref())
     }
 
+    /// Returns true only if the collation `name` of `connection` is known to be SQLite's own.
+    pub fn is_collation_built_in(&self, connection: RawConnection, name: &str) -> bool {
+        self.built_in_comparators.get(name).is_some_and(|expected| {
+            self.list_comparators(connection, name.as_bytes()).as_ref() == Some(expected)
+        })
+    }
+
     /// Returns the address and argument of each function of the collation `name`, if they can be read.
-    pub fn list_comparators(
+    fn list_comparators(
         &self,
         connection: RawConnection,
         name: &[u8],
@@ -189,7 +209,7 @@ fn locates_every_field_in_the_linked_sqlite() {
     assert!(
         layout.transaction_hooks.is_some()
             && layout.row_hooks.is_some()
-            && layout.collations.is_some()
+            && layout.built_in_comparators.len() == BUILT_IN_COLLATIONS.len()
             && layout.functions.is_some()
     );
 }

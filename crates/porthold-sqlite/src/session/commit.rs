@@ -224,8 +224,8 @@ impl Session<'_> {
             return Ok(());
         };
         let is_unchanged = changes.is_unchanged(writer.committed_size);
-        // An embedded primary has confirmed its role as the transaction began.
-        if is_unchanged && !self.store.is_attached() {
+        // Without `consistency`, an embedded primary has confirmed its role as the transaction began.
+        if is_unchanged && !self.store.is_attached() && self.options.follows_primary {
             self.release_lock();
             return Ok(self.wait_for_base()?);
         }

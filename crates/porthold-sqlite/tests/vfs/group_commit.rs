@@ -141,6 +141,33 @@ fn no_result_depends_on_a_lost_commit() {
 }
 
 #[test]
+fn transaction_cannot_continue_after_a_write_has_met_a_lost_commit() {
+    for sql in [
+        "UPDATE accounts SET balance = 0 WHERE id = 1 AND balance = 100",
+        "DELETE FROM accounts WHERE id = 1 AND balance = 100",
+        "INSERT OR IGNORE INTO accounts (id) VALUES (5000)",
+        "INSERT INTO accounts (id) VALUES (5000) ON CONFLICT DO NOTHING",
+    ] {
+        for next_sql in ["ROLLBACK", "COMMIT", DEPOSIT] {
+            let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
+            scenario.connection.execute_batch(&format!("BEGIN; {UNRELATED_DEPOSIT}")).unwrap();
+            let _successor = scenario.lose_commit();
+            let connection = &scenario.connection;
+            assert_fails(connection, sql, SQLITE_IOERR_READ);
+            assert_last_error("did not become durable");
+            let result = connection.execute_batch(next_sql);
+            assert_eq!(result.is_ok(), next_sql == "ROLLBACK", "{sql}; {next_sql}");
+            // A failed transaction stays open until the application ends it.
+            if next_sql == DEPOSIT {
+                connection.execute_batch("COMMIT").unwrap_err();
+            }
+            assert!(connection.is_autocommit(), "{sql}; {next_sql}");
+            assert_eq!(get_total(connection), 10_000, "{sql}; {next_sql}");
+        }
+    }
+}
+
+#[test]
 fn results_include_a_commit_once_it_is_durable() {
     let mut scenario = Scenario::hold_commit(&format!("{DEPOSIT}; {INSERT}"));
     scenario.connection.execute_batch(&format!("BEGIN; {UNRELATED_DEPOSIT}")).unwrap();

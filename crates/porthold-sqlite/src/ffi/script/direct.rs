@@ -174,7 +174,8 @@ fn run_transaction(
     // `BEGIN IMMEDIATE` would wait for `busy_timeout` instead, and write every attached database.
     script.prepare_statement(c"BEGIN")?.execute(|_| {})?;
     reserve_write_lock(call)?;
-    if let Some(schema_version) = verified_version {
+    // An authorizer would see a later statement compile, and so learn that the earlier ones succeeded.
+    if let Some(schema_version) = verified_version.filter(|_| script.text.is_empty()) {
         call.with_file(|file| allow_pending_rows(file, schema_version))?;
     }
     script.execute_statements().map_err(add_vfs_reason)?;

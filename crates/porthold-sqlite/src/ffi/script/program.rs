@@ -4,13 +4,13 @@
 //! the authorizer's answers, and most pragmas and options. To it are added the pragmas that are
 //! read at run time, and a check of each function, collation and virtual table that it names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::CStr;
 
 use rusqlite::ErrorCode;
 use rusqlite::ffi::SQLITE_ERROR;
 
-use crate::ffi::callbacks::CallbackLayout;
+use crate::ffi::callbacks::{BUILT_IN_COLLATIONS, CallbackLayout};
 use crate::ffi::connection::{RawConnection, create_sql_error};
 use crate::ffi::keyword::split_keyword;
 use crate::ffi::report::add_vfs_reason;
@@ -32,7 +32,6 @@ const FUNCTION_OPCODES: [&str; 6] =
     ["Function", "PureFunc", "AggStep", "AggInverse", "AggValue", "AggFinal"];
 /// The built-in functions that depend on the connection, other than `last_insert_rowid` and `changes`.
 const STATEFUL_FUNCTIONS: [&str; 2] = ["total_changes", "load_extension"];
-const BUILT_IN_COLLATIONS: [&str; 3] = ["BINARY", "NOCASE", "RTRIM"];
 
 /// Why the queue could give a script another meaning than the caller's connection.
 pub(super) struct Mismatch(pub String);
@@ -44,7 +43,6 @@ pub(super) struct Program {
     pub enforces_foreign_keys: bool,
     settings: Vec<i64>,
     instructions: Vec<Instruction>,
-    collation_functions: BTreeMap<String, BTreeSet<(usize, usize)>>,
 }
 
 enum Failure {
@@ -86,8 +84,6 @@ impl Program {
     pub fn compare(&self, queue_program: &Self) -> Result<(), Mismatch> {
         let reason = if self.settings != queue_program.settings {
             "the connection has changed query_only, cell_size_check, secure_delete or max_page_count"
-        } else if self.collation_functions != queue_program.collation_functions {
-            "the connection has replaced a built-in collation"
         } else if self != queue_program {
             "a pragma, option, authorizer, temporary trigger or older statistics of the connection \
              change the compiled script"
@@ -133,12 +129,12 @@ impl Program {
             script = &script[text_length..];
         }
         check_functions(connection, &instructions)?;
+        check_collations(connection, &instructions)?;
         normalize_virtual_tables(connection, &mut instructions)?;
         Ok(Self {
             schema_version: normalize_transactions(&mut instructions)?,
             enforces_foreign_keys: connection.configure_foreign_keys(None),
             settings,
-            collation_functions: list_collation_functions(connection, &instructions)?,
             instructions,
         })
     }
@@ -223,11 +219,11 @@ fn normalize_transactions(instructions: &mut [Instruction]) -> Result<Option<i64
     Ok(schema_version)
 }
 
-/// Requires that only built-in collations are used, and returns the functions of each.
-fn list_collation_functions(
+/// Requires that only built-in collations are used.
+fn check_collations(
     connection: RawConnection,
     instructions: &[Instruction],
-) -> Result<BTreeMap<String, BTreeSet<(usize, usize)>>, Failure> {
+) -> Result<(), Failure> {
     // A key is `k(count,name,...)`, and a comparison has `name-encoding` with 18 bytes of the name.
     let operands = instructions.iter().filter(|item| item.opcode != "String8").map(|item| &item.p4);
     let operands: Vec<_> = operands.filter(|p4| p4.starts_with("k(") || p4.contains('-')).collect();
@@ -239,19 +235,14 @@ fn list_collation_functions(
     connection.query_rows(c"PRAGMA collation_list", |row| {
         names.extend(Some(row.get_text(1)).filter(|name| is_used(name)).map(String::from));
     })?;
-    let mut functions = BTreeMap::new();
     for name in names {
         if !BUILT_IN_COLLATIONS.contains(&name.as_str()) {
             return Err(Failure::Mismatch(format!("the collation {name} is not built in")));
         }
-        let Some(comparators) =
-            CallbackLayout::get()?.list_comparators(connection, name.as_bytes())
-        else {
-            let reason =
-                format!("this SQLite does not show whether the collation {name} is replaced");
+        if !CallbackLayout::get()?.is_collation_built_in(connection, &name) {
+            let reason = format!("the connection may have replaced the built-in collation {name}");
             return Err(Failure::Mismatch(reason));
-        };
-        functions.insert(name, comparators);
+        }
     }
-    Ok(functions)
+    Ok(())
 }
