@@ -25,8 +25,8 @@ use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
 use crate::shared::Shared;
 use crate::storage::{
-    Directory, ManifestFile, RestartRecord, is_copy_unfinished, load_storage, read_manifest,
-    start_marker_thread, start_segment_threads,
+    Directory, ManifestFile, RestartRecord, create_damaged_manifest, is_copy_unfinished,
+    load_storage, read_manifest, start_marker_thread, start_segment_threads,
 };
 use crate::{LogOptions, consensus, index, service};
 
@@ -173,7 +173,9 @@ fn open_manifest(
             return Ok((saved, None));
         }
         // A damaged manifest names no incarnation.
-        Some(saved) if saved == LogManifest::default() => return Ok((manifest, None)),
+        Some(saved) if saved == create_damaged_manifest() => {
+            return Ok((LogManifest { incarnation, ..saved }, None));
+        }
         Some(saved) => return Ok((manifest, Some(Incarnation(saved.incarnation)))),
         None => {}
     }

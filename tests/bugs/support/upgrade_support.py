@@ -4,6 +4,8 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
+
 from cluster import Cluster, wait_until
 
 
@@ -29,11 +31,14 @@ def read_balance(cluster, name, page, timeout=15):
 
 
 def open_fixture(archive):
-    """Returns a stopped cluster with the files of `archive`, a path below the upgrade fixtures, and its expected.json."""
+    """Returns a stopped cluster with the files of `archive`, a path below the upgrade fixtures, after its upgrade step, and its expected.json."""
     nodes = Cluster("--replicas", 0)
     path = f"{os.environ['PORTHOLD_SOURCE']}/crates/porthold/tests/fixtures/{archive}"
     command = ["tar", "-xf", path, "--transform", "s,^porthold-data,.,"]
     subprocess.run(command, cwd=nodes.directory, check=True)
+    cluster_file = Path(nodes.file)
+    if "incarnation" not in (text := cluster_file.read_text()):
+        cluster_file.write_text(f'incarnation = "0"\n{text}')
     nodes.load_file()
     with open(f"{nodes.directory}/expected.json") as file:
         return nodes, json.load(file)

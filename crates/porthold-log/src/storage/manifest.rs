@@ -24,6 +24,12 @@ pub(super) fn parse_manifest(bytes: &[u8], database: DatabaseId) -> Result<LogMa
         .map_err(|error| Error::Corrupt(format!("manifest: {error}")))
 }
 
+/// Returns what stands for a damaged manifest. That may have recorded an election, even if no record
+/// has reached the disk, so its term keeps `--create` on the other nodes from starting a new history.
+pub(crate) fn create_damaged_manifest() -> LogManifest {
+    LogManifest { term: 1, ..LogManifest::default() }
+}
+
 /// Returns the manifest, or `None` if there is none. A damaged one reads as that of a lost disk.
 ///
 /// Fails if the directory belongs to another database or format version.
@@ -48,7 +54,7 @@ pub(crate) fn read_manifest(directory: &Directory) -> Result<Option<LogManifest>
         Err(Error::Invalid(reason)) => Err(Error::Invalid(format!("{}: {reason}", path.display()))),
         Err(error) => {
             tracing::warn!(%error, "the manifest is damaged, so the disk counts as lost");
-            Ok(Some(LogManifest::default()))
+            Ok(Some(create_damaged_manifest()))
         }
     }
 }

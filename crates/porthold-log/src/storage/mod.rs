@@ -28,7 +28,9 @@ pub(crate) use self::directory::{Directory, describe_io};
 pub(crate) use self::entry_table::EntryTable;
 pub(crate) use self::frame::Position;
 pub(crate) use self::load::{is_copy_unfinished, load_storage};
-pub(crate) use self::manifest::{ManifestFile, PinnedSnapshot, read_manifest};
+pub(crate) use self::manifest::{
+    ManifestFile, PinnedSnapshot, create_damaged_manifest, read_manifest,
+};
 pub(crate) use self::read::{MIN_SHARED_BYTES, ReadPlan, join_payloads};
 pub(crate) use self::restart_record::RestartRecord;
 pub(crate) use self::segment_files::start_segment_threads;

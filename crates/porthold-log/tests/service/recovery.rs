@@ -242,6 +242,23 @@ async fn creates_no_database_beside_a_disk_that_has_lost_only_its_manifest() {
 }
 
 #[tokio::test]
+async fn creates_no_database_beside_a_damaged_manifest_with_no_segment() {
+    let (mut cluster, _) = start_with_history().await;
+    cluster.stop_all().await;
+    let path = cluster.locate_directory(2).join("manifest");
+    let bytes = std::fs::read(&path).unwrap();
+    (0..NODE_COUNT).for_each(|index| cluster.wipe_disk(index));
+    std::fs::create_dir_all(cluster.locate_directory(2)).unwrap();
+    std::fs::write(&path, bytes).unwrap();
+    flip_byte(&path, 40);
+    for index in [0, 1] {
+        cluster.try_start_node(index, true).await.unwrap();
+    }
+    cluster.start_node(2).await;
+    assert_refuses_service(&cluster, &[0, 1, 2]).await;
+}
+
+#[tokio::test]
 async fn serves_without_a_restart_once_the_files_of_two_disks_are_readable_again() {
     let (mut cluster, mut history) = start_with_history().await;
     // They give a checksum mismatch, a read error and an open error.
