@@ -86,3 +86,25 @@ pub fn compute_deadline(timeout: std::time::Duration) -> Deadline {
 pub fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
+
+/// The [`compute_checksum`] of bytes that arrive in parts.
+#[derive(Debug)]
+pub struct RunningChecksum(crc_fast::Digest);
+
+impl Default for RunningChecksum {
+    fn default() -> Self {
+        Self(crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi))
+    }
+}
+
+impl RunningChecksum {
+    /// Appends `bytes` to the input.
+    pub fn add_bytes(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    /// Returns the checksum of the input so far.
+    pub fn get_value(&self) -> u32 {
+        self.0.finalize() as u32
+    }
+}

@@ -19,6 +19,7 @@ use tokio_util::codec::Framed;
 
 use crate::isolation::PeerStream;
 use crate::negotiation::negotiate_version;
+use crate::server::MAX_UNSENT_BYTES;
 use crate::{Access, ConnectionPermit, Stream, Transport};
 
 /// The first byte of a framed connection. HTTP/2 starts with `P`.
@@ -125,13 +126,14 @@ impl Transport {
             permit.record_versions(&peer, negotiate_version(&mut stream, &peer).await.ok()?);
         }
         if stream.peek_byte().await.ok()? == FRAMED_MARKER && !services.is_empty() {
-            let (version, peer_versions) = (stream.version, stream.peer_versions);
-            let mut stream =
-                PeerStream::new(stream.stream, self.isolation.clone(), Some(permit.clone()));
-            (stream.version, stream.peer_versions) = (version, peer_versions);
+            stream.first_byte = None;
+            stream.isolation = self.isolation.clone();
+            stream.permit = Some(permit.clone());
             let _ = self.clone().serve_framed(stream, services, Access::ReadWrite).await;
             return None;
         }
+        stream.limit_unsent_bytes(MAX_UNSENT_BYTES).ok()?;
+        stream.set_send_timeout().ok()?;
         Some(HttpConnection { stream, has_version })
     }
 

@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use porthold_core::Result;
@@ -16,6 +17,9 @@ use tokio::sync::Notify;
 
 use crate::server::establish_permit;
 use crate::{Access, ConnectionPermit, Grant, MemoryAccount, Stream, VersionMismatch};
+
+/// How long a client may accept nothing of the end of its last reply.
+const SEND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Whether the process is isolated.
 #[derive(Debug, Default)]
@@ -60,9 +64,11 @@ pub struct PeerStream {
     pub(crate) version: u32,
     /// `None` before the negotiation, and for a stock HTTP client.
     pub(crate) peer_versions: Option<VersionRange>,
-    isolation: Arc<Isolation>,
+    pub(crate) isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
-    permit: Option<Arc<ConnectionPermit>>,
+    pub(crate) permit: Option<Arc<ConnectionPermit>>,
+    /// Whether the last write found the socket full.
+    is_write_blocked: bool,
 }
 
 impl PeerStream {
@@ -79,6 +85,7 @@ impl PeerStream {
             isolation,
             healed: None,
             permit,
+            is_write_blocked: false,
         }
     }
 
@@ -120,6 +127,11 @@ impl PeerStream {
     /// The operating system's error if it refuses `TCP_NOTSENT_LOWAT`.
     pub fn limit_unsent_bytes(&self, bytes: u32) -> io::Result<()> {
         SockRef::from(self.get_socket()).set_tcp_notsent_lowat(bytes)
+    }
+
+    /// Makes the kernel end the connection, and free its send queue, if the peer stops accepting it.
+    pub(crate) fn set_send_timeout(&self) -> io::Result<()> {
+        SockRef::from(self.get_socket()).set_tcp_user_timeout(Some(SEND_TIMEOUT))
     }
 
     /// Names the client of an accepted connection in an error message.
@@ -170,6 +182,21 @@ impl PeerStream {
     }
 }
 
+/// The kernel would otherwise keep the send queue of a closed socket for minutes, outside every budget.
+impl Drop for PeerStream {
+    fn drop(&mut self) {
+        if !self.get_memory_account().is_limited() {
+            return;
+        }
+        if self.is_write_blocked {
+            // The reply is incomplete, so a reset loses nothing that the client could use.
+            SockRef::from(self.get_socket()).set_linger(Some(Duration::ZERO)).ok();
+        } else {
+            self.set_send_timeout().ok();
+        }
+    }
+}
+
 impl AsyncRead for PeerStream {
     fn poll_read(
         self: Pin<&mut Self>,
@@ -191,7 +218,10 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.get_mut().poll_stream(context))?.poll_write(context, bytes)
+        let this = self.get_mut();
+        let result = ready!(this.poll_stream(context))?.poll_write(context, bytes);
+        this.is_write_blocked = result.is_pending();
+        result
     }
 
     fn poll_write_vectored(
@@ -199,7 +229,10 @@ impl AsyncWrite for PeerStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.get_mut().poll_stream(context))?.poll_write_vectored(context, slices)
+        let this = self.get_mut();
+        let result = ready!(this.poll_stream(context))?.poll_write_vectored(context, slices);
+        this.is_write_blocked = result.is_pending();
+        result
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -207,7 +240,10 @@ impl AsyncWrite for PeerStream {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.get_mut().poll_stream(context))?.poll_flush(context)
+        let this = self.get_mut();
+        let result = ready!(this.poll_stream(context))?.poll_flush(context);
+        this.is_write_blocked |= result.is_pending();
+        result
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

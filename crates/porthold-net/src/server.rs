@@ -24,7 +24,6 @@ use tower::layer::layer_fn;
 use tower::{Service, service_fn};
 
 use crate::clock::ClockService;
-use crate::credentials::parse_bearer_token;
 use crate::framed::{FRAMED_MARKER, FramedService};
 use crate::grpc_memory::{MeteredStream, buffer_request_body};
 use crate::isolation::PeerStream;
@@ -51,8 +50,9 @@ const MAX_ERROR_RESETS: usize = 1024;
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
 /// The time for the TLS and HTTP/2 handshakes and the first authenticated call.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
-/// What the kernel may queue for a log's reader. It is sent even after the reader has moved on.
-const MAX_UNSENT_BULK_BYTES: u32 = 128 << 10;
+/// What the kernel may queue for an accepted connection. No account is charged for it, and it is sent even
+/// after a log's reader has moved on.
+pub(crate) const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// Marks a call from a node. It counts only together with the read-write token.
 pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";
 /// Limits a call to the access of the read-only token. A node sets it for a client that has only that.
@@ -219,6 +219,7 @@ impl Transport {
         let stream = self.credentials().accept(TcpStream::from_std(socket)?, &permit).await?;
         let permit = Arc::new(permit);
         let mut stream = PeerStream::new(stream, self.isolation, Some(permit.clone()));
+        stream.limit_unsent_bytes(MAX_UNSENT_BYTES)?;
         let peer = stream.describe_client();
         permit.record_versions(&peer, negotiate_version(&mut stream, &peer).await?);
         let first_byte = stream.read_u8().await?;
@@ -226,9 +227,6 @@ impl Transport {
             return Ok((stream, TrafficClass::Urgent));
         }
         stream.first_byte = Some(first_byte);
-        if self.port.has_urgent_priority {
-            stream.limit_unsent_bytes(MAX_UNSENT_BULK_BYTES)?;
-        }
         Ok((stream, TrafficClass::Standard))
     }
 }
@@ -271,9 +269,9 @@ fn admit_call(
 ) -> Result<(), Status> {
     let headers = request.headers();
     let permit = permit.upgrade().ok_or_else(|| Status::cancelled("the connection has closed"))?;
-    let token = headers.get("authorization").and_then(|it| parse_bearer_token(it.as_bytes()));
+    let authorization = headers.get("authorization").map(|value| value.as_bytes());
     let mut access = credentials
-        .authenticate_connection(token, permit.get_grant())
+        .authenticate_header(authorization, permit.get_grant())
         .ok_or_else(|| Status::unauthenticated("the token is missing or wrong"))?;
     if headers.contains_key(READ_ONLY_HEADER) {
         access = Access::ReadOnly;

@@ -25,6 +25,8 @@ use crate::{Credentials, DescriptorBudget, Workers};
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 /// It allows about 200 MB/s at a round trip of 2 ms, and queues for 4 ms at 1 Gbit/s.
 const BACKGROUND_WINDOW_BYTES: u32 = 512 << 10;
+/// For a call on behalf of a read-only client, whose replies the node holds. It is HTTP/2's initial window.
+const READ_ONLY_WINDOW_BYTES: u32 = 65_535;
 /// A receiver sees only whole frames, so a larger one would hide progress. A fragment of 64 KiB fits.
 pub(crate) const MAX_FRAME_BYTES: u32 = 65 << 10;
 /// Bounds TCP's handshake, and so the round trip between nodes.
@@ -184,6 +186,7 @@ impl Transport {
         let channel = endpoint
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(match class {
+                _ if self.is_read_only => READ_ONLY_WINDOW_BYTES,
                 TrafficClass::Background => BACKGROUND_WINDOW_BYTES,
                 _ => 4 * WINDOW_BYTES,
             })

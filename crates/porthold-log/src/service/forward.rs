@@ -16,14 +16,17 @@ use porthold_net::{
 use porthold_protocol::log_codec::{FORWARD_HEADER, encode_database, split_packet};
 use porthold_protocol::wire::log_client::LogClient as Stub;
 use porthold_protocol::wire::{LogFragment, LogRequest, decode_status, encode_status};
+use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
 use tonic::{Request, Streaming};
 
 use super::replies::{StreamResult, spawn_handler};
 use crate::shared::Shared;
 
-/// The connection to the leader for a read-only client: its window, and HTTP/2's queue of requests.
-const FORWARDED_CALL_BYTES: usize = 2 << 20;
+/// The connection to the leader for a read-only client: its buffers, its window of 64 KiB, and its requests.
+const FORWARDED_CALL_BYTES: usize = 160 << 10;
+/// The requests of a read-only client that the follower sends ahead of the leader's replies.
+const MAX_UNANSWERED_REQUESTS: usize = 4;
 
 /// Marks every forwarded call.
 const FORWARDED_HEADER: &str = "porthold-forwarded";
@@ -72,15 +75,26 @@ impl CallForwarder {
         let class = if require_write_access(&request).is_err() {
             read_only_call = Some(self.add_call(&request, &account).map_err(encode_status)?);
             transport = transport.clone_as_read_only();
-            // Its small window bounds the replies that this node holds.
-            TrafficClass::Background
+            TrafficClass::Standard
         } else if is_write {
             account.remove_limit();
             TrafficClass::Urgent
         } else {
             TrafficClass::Standard
         };
-        let mut request = Request::new(request.into_inner().map_while(Result::ok));
+        let requests = request.into_inner().map_while(Result::ok);
+        // Each reply frees one slot. Without them, HTTP/2 would queue 1 MiB for a leader that is paused.
+        let (request_slots, mut unanswered_requests) = mpsc::channel(MAX_UNANSWERED_REQUESTS);
+        let request_slots = read_only_call.is_some().then_some(request_slots);
+        let mut request = Request::new(requests.then(move |fragment| {
+            let request_slots = request_slots.clone();
+            async move {
+                if let Some(request_slots) = request_slots {
+                    request_slots.send(()).await.ok();
+                }
+                fragment
+            }
+        }));
         request.metadata_mut().insert(FORWARDED_HEADER, 1.into());
         spawn_handler(shared, account, |shared, replies| async move {
             let _call = read_only_call;
@@ -94,6 +108,7 @@ impl CallForwarder {
             let copy_replies = async {
                 let mut fragments = stub.call(request).await.map_err(decode_status)?.into_inner();
                 while let Some(fragment) = fragments.message().await.map_err(decode_status)? {
+                    unanswered_requests.try_recv().ok();
                     replies.send_fragment(fragment).await?;
                 }
                 Ok(())

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{BoxStream, StreamExt};
 use porthold_core::{Error, Result};
 use porthold_net::{MemoryAccount, MemoryCharge};
 use porthold_protocol::log_codec::{encode_database, split_packet, split_packet_part};
@@ -26,8 +27,8 @@ pub(super) type StreamResult = Result<Response<FragmentStream>, Status>;
 #[derive(Default)]
 pub(super) struct Payload {
     pub first_part: Bytes,
-    /// The length of the other parts, and their queue.
-    pub remainder: Option<(usize, mpsc::Receiver<Bytes>)>,
+    /// The length of the other parts, and their source.
+    pub remainder: Option<(usize, BoxStream<'static, Result<Bytes>>)>,
     /// Of the memory that the parts are made from.
     pub charge: MemoryCharge,
 }
@@ -64,9 +65,9 @@ impl Replies {
         }
         let Some((mut missing_bytes, mut parts)) = remainder else { return Ok(()) };
         while missing_bytes > 0 {
-            let part = parts.recv().await.ok_or_else(|| {
+            let part = parts.next().await.ok_or_else(|| {
                 Error::Unavailable(format!("a payload ended with missing_bytes={missing_bytes}"))
-            })?;
+            })??;
             missing_bytes -= part.len();
             for fragment in split_packet_part(self.database.clone(), ((), part), 0) {
                 self.send_fragment(fragment).await?;
@@ -83,14 +84,16 @@ impl Replies {
     }
 
     pub async fn send_fragment(&self, mut fragment: LogFragment) -> Result<()> {
+        let slot = self.account.close_if_stalled(self.fragments.reserve()).await;
+        let slot = slot.map_err(|_| Error::Unavailable("the client has disconnected".into()))?;
         if self.account.is_limited() {
             // A slice would keep its whole packet in memory, after the charge of that has ended.
             for part in [&mut fragment.header, &mut fragment.chunk] {
                 *part = self.account.charge(part.len())?.attach_to(Bytes::copy_from_slice(part));
             }
         }
-        let sent = self.account.close_if_stalled(self.fragments.send(Ok(fragment))).await;
-        sent.map_err(|_| Error::Unavailable("the client has disconnected".into()))
+        slot.send(Ok(fragment));
+        Ok(())
     }
 }
 
@@ -100,7 +103,8 @@ pub(super) fn spawn_handler<Handler: Future<Output = Result<()>> + Send + 'stati
     account: MemoryAccount,
     handler: impl FnOnce(Arc<Shared>, Replies) -> Handler,
 ) -> StreamResult {
-    let (fragments, receiver) = mpsc::channel(MAX_QUEUED_FRAGMENTS);
+    let queue_length = if account.is_read_only() { 1 } else { MAX_QUEUED_FRAGMENTS };
+    let (fragments, receiver) = mpsc::channel(queue_length);
     let database = encode_database(shared.cluster.database);
     let handler =
         handler(shared.clone(), Replies { account, database, fragments: fragments.clone() });

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use porthold_core::{DEMAND_DURATION, Error, LogBatch, Lsn, Result, Shard, ShardBatch};
 use porthold_net::{MemoryAccount, Timer};
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::{LogInterval, LogRequest};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
+use tokio_stream::wrappers::ReceiverStream;
 
 use super::history::SentEpochs;
 use super::replies::{HEARTBEAT_INTERVAL, Payload, Replies};
@@ -18,12 +21,17 @@ use super::shard_cache::{MAX_CHUNK_BYTES, ShardCache};
 use crate::flow_control::Subscriber;
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
-use crate::storage::{MIN_SHARED_BYTES, ReadPlan};
+use crate::storage::{EntryReader, MIN_SHARED_BYTES, ReadPlan};
 
 /// A subscriber applies only whole batches, and receives a partial one again if it changes its node.
 const MAX_BATCH_BYTES: u64 = 64 << 10;
 /// The parts in which a large entry is encoded for a shard.
 const PART_BYTES: usize = 512 << 10;
+/// What a subscription with a limited account holds of a large entry. It is one fragment.
+const ENTRY_PART_BYTES: usize = 32 << 10;
+/// Bounds the threads that read such parts. A part that waited for a bulk thread would look like a lost
+/// node, since no heartbeat can be sent inside a batch.
+static ENTRY_PART_THREADS: Semaphore = Semaphore::const_new(4);
 /// The first heartbeat after records comes early, so that a busy subscriber can tell an idle log
 /// from a lost node within milliseconds.
 const FIRST_HEARTBEAT_DELAY: Duration = Duration::from_millis(10);
@@ -257,6 +265,11 @@ async fn read_batch(
 ) -> Result<(Lsn, Lsn, Payload)> {
     let Content::Shard(shard) = content else {
         let plan = shared.get_storage()?.plan_committed_read(position, MAX_BATCH_BYTES)?;
+        let (start_lsn, end_lsn) = plan.get_interval();
+        // Only a single entry exceeds `MAX_BATCH_BYTES`.
+        if account.is_limited() && plan.payload_bytes > MAX_BATCH_BYTES && start_lsn == position {
+            return Ok((position, end_lsn, stream_entry(shared, account, plan).await?));
+        }
         let plan_bytes = plan.payload_bytes as usize;
         let read = read_records(shared.clone(), plan);
         let (batch, charge) = account.build_reply(plan_bytes, read, |_| plan_bytes).await?;
@@ -290,6 +303,39 @@ async fn read_records(shared: Arc<Shared>, plan: ReadPlan) -> Result<LogBatch> {
     shared.run_bulk(|_, _| plan.read_batch()).await
 }
 
+/// Reads a large entry while it is sent, so that it takes no turn that other subscribers would wait for.
+async fn stream_entry(
+    shared: &Arc<Shared>,
+    account: &MemoryAccount,
+    plan: ReadPlan,
+) -> Result<Payload> {
+    let charge = account.charge(ENTRY_PART_BYTES)?;
+    let (shared, reader) = (shared.clone(), Box::new(EntryReader::new(&plan)));
+    let entry_bytes = reader.count_remaining_bytes();
+    drop(plan);
+    let mut parts = stream::try_unfold(reader, move |reader| {
+        read_entry_part(shared.clone(), reader).map_ok(Some)
+    })
+    .boxed();
+    let first_part = parts.try_next().await?.unwrap_or_default();
+    Ok(Payload { remainder: Some((entry_bytes - first_part.len(), parts)), first_part, charge })
+}
+
+async fn read_entry_part(
+    shared: Arc<Shared>,
+    mut reader: Box<EntryReader>,
+) -> Result<(Bytes, Box<EntryReader>)> {
+    if let Some(part) = reader.read_memory_part(shared.get_storage()?, ENTRY_PART_BYTES)? {
+        return Ok((part, reader));
+    }
+    let permit = ENTRY_PART_THREADS.acquire().await.expect("it is never closed");
+    let read = shared.run_blocking(move |_, storage| {
+        let _permit = permit;
+        Ok((reader.read_disk_part(storage, ENTRY_PART_BYTES)?, reader))
+    });
+    read.await
+}
+
 /// Encodes the part of a large entry for `shard` while it is sent. Splitting it in advance would
 /// double its memory.
 async fn stream_shard(
@@ -318,6 +364,7 @@ async fn stream_shard(
         })
     }));
     let first_part = parts.recv().await.unwrap_or_default();
+    let parts = ReceiverStream::new(parts).map(Ok).boxed();
     Ok(Payload { remainder: Some((length - first_part.len(), parts)), first_part, charge })
 }
 

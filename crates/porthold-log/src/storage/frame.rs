@@ -54,8 +54,8 @@ pub(super) fn measure_frame(effects: &[u8], payload: &[u8]) -> u64 {
     (FRAME_HEADER_BYTES + effects.len() + payload.len()) as u64
 }
 
-fn compute_body_checksum(effects: &[u8], payload: &[u8]) -> u32 {
-    compute_checksum(effects).rotate_left(1) ^ compute_checksum(payload)
+fn compute_body_checksum(effects: &[u8], payload_checksum: u32) -> u32 {
+    compute_checksum(effects).rotate_left(1) ^ payload_checksum
 }
 
 impl Frame {
@@ -64,7 +64,7 @@ impl Frame {
         let Entry { index, term, context: effects, data: payload, .. } = &self.entry;
         let start = output.len();
         output.put_u32_le(0);
-        output.put_u32_le(compute_body_checksum(effects, payload));
+        output.put_u32_le(compute_body_checksum(effects, compute_checksum(payload)));
         output.put_u32_le(effects.len() as u32);
         output.put_u32_le(payload.len() as u32);
         for field in [self.position.0, *index, *term, self.previous_term] {
@@ -76,16 +76,49 @@ impl Frame {
     }
 }
 
-/// Returns the frame at the start of `bytes`, if it is intact and was written at `position`.
-pub(super) fn parse_frame(bytes: &[u8], position: Position) -> Option<FrameView<'_>> {
-    let (mut header, mut body) = bytes.split_at_checked(FRAME_HEADER_BYTES)?;
-    if header.get_u32_le() != compute_checksum(header) {
-        return None;
+/// The header and the effects of a frame. Only the header is verified.
+struct FramePrefix<'a> {
+    /// Its payload is empty.
+    view: FrameView<'a>,
+    payload_bytes: usize,
+    body_checksum: u32,
+}
+
+impl<'a> FramePrefix<'a> {
+    /// Removes the prefix from `bytes`, if its header is intact and was written at `position`.
+    fn parse(bytes: &mut &'a [u8], position: Position) -> Option<Self> {
+        let mut header = bytes.split_off(..FRAME_HEADER_BYTES)?;
+        if header.get_u32_le() != compute_checksum(header) {
+            return None;
+        }
+        let body_checksum = header.get_u32_le();
+        let effects = bytes.split_off(..header.get_u32_le() as usize)?;
+        let payload_bytes = header.get_u32_le() as usize;
+        let [written_at, index, term, previous_term] = [(); 4].map(|()| header.get_u64_le());
+        let view = FrameView { index, term, previous_term, effects, payload: &[] };
+        (written_at == position.0).then_some(Self { view, payload_bytes, body_checksum })
     }
-    let body_checksum = header.get_u32_le();
-    let effects = body.split_off(..header.get_u32_le() as usize)?;
-    let payload = body.split_off(..header.get_u32_le() as usize)?;
-    let [written_at, index, term, previous_term] = [(); 4].map(|()| header.get_u64_le());
-    (written_at == position.0 && body_checksum == compute_body_checksum(effects, payload))
-        .then_some(FrameView { index, term, previous_term, effects, payload })
+
+    fn is_body_intact(&self, payload_checksum: u32) -> bool {
+        self.body_checksum == compute_body_checksum(self.view.effects, payload_checksum)
+    }
+}
+
+/// Returns the frame at the start of `bytes`, if it is intact and was written at `position`.
+pub(super) fn parse_frame(mut bytes: &[u8], position: Position) -> Option<FrameView<'_>> {
+    let prefix = FramePrefix::parse(&mut bytes, position)?;
+    let payload = bytes.get(..prefix.payload_bytes)?;
+    prefix.is_body_intact(compute_checksum(payload)).then_some(FrameView { payload, ..prefix.view })
+}
+
+/// Makes the checks of [`parse_frame`] on a frame whose payload was read apart from its `prefix`.
+pub(super) fn is_frame_intact(
+    mut prefix: &[u8],
+    position: Position,
+    payload_bytes: usize,
+    payload_checksum: u32,
+) -> bool {
+    FramePrefix::parse(&mut prefix, position).is_some_and(|prefix| {
+        prefix.payload_bytes == payload_bytes && prefix.is_body_intact(payload_checksum)
+    })
 }

@@ -2,6 +2,7 @@
 
 mod commit_ids;
 mod directory;
+mod entry_reader;
 mod entry_table;
 mod frame;
 mod load;
@@ -25,6 +26,7 @@ pub(crate) use self::commit_ids::{
     write_commit_id_file,
 };
 pub(crate) use self::directory::{Directory, describe_io};
+pub(crate) use self::entry_reader::EntryReader;
 pub(crate) use self::entry_table::EntryTable;
 pub(crate) use self::frame::Position;
 pub(crate) use self::load::{is_copy_unfinished, load_storage};

@@ -117,7 +117,7 @@ pub(crate) fn join_payloads(mut payloads: Vec<Bytes>) -> Bytes {
     if payloads.len() == 1 { payloads.swap_remove(0) } else { payloads.concat().into() }
 }
 
-fn read_range(file: &File, range: Range<Position>) -> Result<Bytes> {
+pub(super) fn read_range(file: &File, range: Range<Position>) -> Result<Bytes> {
     let mut buffer = vec![0; (range.end.0 - range.start.0) as usize];
     file.read_exact_at(&mut buffer, range.start.get_offset()).map_err(|error| {
         Error::Corrupt(format!("cannot read segment {}: {error}", range.start.get_segment()))
@@ -144,15 +144,18 @@ fn read_shared_range(file: &Arc<File>, range: Range<Position>) -> Result<Bytes> 
     Ok(Bytes::from_owner(SharedBuffer(buffer)))
 }
 
+pub(super) fn describe_invalid_frame(position: Position) -> Error {
+    let (segment, offset) = (position.get_segment(), position.get_offset());
+    Error::Corrupt(format!("invalid frame in segment {segment} at offset {offset}"))
+}
+
 fn read_frames(file: &Arc<File>, range: Range<Position>, payloads: &mut Vec<Bytes>) -> Result<()> {
     let buffer = read_shared_range(file, range.clone())?;
     let mut offset = 0;
     while offset < buffer.len() {
         let position = Position(range.start.0 + offset as u64);
-        let frame = parse_frame(&buffer[offset..], position).ok_or_else(|| {
-            let (segment, offset) = (position.get_segment(), position.get_offset());
-            Error::Corrupt(format!("invalid frame in segment {segment} at offset {offset}"))
-        })?;
+        let frame = parse_frame(&buffer[offset..], position)
+            .ok_or_else(|| describe_invalid_frame(position))?;
         offset += super::frame::measure_frame(frame.effects, frame.payload) as usize;
         payloads.push(buffer.slice(offset - frame.payload.len()..offset));
     }

@@ -4,14 +4,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
+use futures::future::join_all;
 use porthold_client::LogClient;
 use porthold_core::{Error, LogIndex, LogService, Lsn, PageChangesRequest, PageId, Priority};
 use porthold_net::Transport;
+use porthold_protocol::log_codec::split_packets;
+use porthold_protocol::wire::log_client::LogClient as LogStub;
+use porthold_protocol::wire::{LogMethod, LogRequest};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{CLIENT, TestCluster, create_deadline, wait_until};
-use crate::history::History;
+use crate::history::{History, create_patch};
 
 #[tokio::test]
 async fn subscribers_leave_the_leader_and_return_only_without_a_follower() {
@@ -130,4 +136,69 @@ async fn read_only_client_neither_reports_a_lag_to_the_writer_nor_reads_commit_i
     let end_lsn = log.read_status(create_deadline()).await.unwrap().end_lsn;
     let outcome = log.read_commit_ids(Lsn(0), end_lsn, create_deadline()).try_next().await;
     assert!(matches!(outcome, Err(Error::Unauthorized(_))), "{outcome:?}");
+}
+
+/// Subscribes on node `index`, and reports every 20 ms that nothing has arrived, until the task is dropped.
+async fn start_starving_subscriber(
+    cluster: &TestCluster,
+    index: usize,
+    transport: &Transport,
+) -> AbortOnDropHandle<()> {
+    let config = cluster.create_config(CLIENT);
+    let (method, incarnation) = (LogMethod::Subscribe.into(), config.incarnation.map(|it| it.0));
+    let (sender, receiver) = tokio::sync::mpsc::channel(1);
+    sender
+        .try_send((LogRequest { method, incarnation, ..Default::default() }, Bytes::new()))
+        .unwrap();
+    let mut stub = LogStub::new(transport.connect(&config.nodes[index].address).unwrap());
+    let mut replies =
+        stub.call(split_packets(config.database, receiver)).await.unwrap().into_inner();
+    replies.message().await.unwrap().unwrap();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        let _replies = replies;
+        loop {
+            let report = LogRequest { is_waiting: true, ..Default::default() };
+            sender.send((report, Bytes::new())).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }))
+}
+
+#[tokio::test]
+async fn only_subscribers_with_the_read_write_token_start_flow_control() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    history.write_commits(10).await;
+    let leader = cluster.find_leader().await;
+    let start_subscribers = async |transport: Transport| {
+        join_all([(); 2].map(|()| start_starving_subscriber(&cluster, leader, &transport))).await
+    };
+    let is_limited = || cluster.get_metric(leader, "log_max_bytes_per_second") > 0;
+    let _readers = start_subscribers(Transport::default().clone_as_read_only()).await;
+    // The leader takes the longer round trips of its heartbeats for a queue on its link.
+    for delay_ms in &cluster.peer_link.node_delay_ms {
+        delay_ms.store(100, Ordering::Relaxed);
+    }
+    // Over twice the time after which subscribers starve.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(!is_limited());
+
+    let _subscribers = start_subscribers(Transport::default()).await;
+    wait_until("flow control limits the log", is_limited).await;
+}
+
+#[tokio::test]
+async fn read_only_subscriber_receives_large_entries_from_disk_and_from_inside_one() {
+    let cluster = TestCluster::start_with(|it| it.options.tail_bytes = 32 << 10).await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    for _ in 0..3 {
+        for page in 0..20 {
+            history.add_commit(&[], &[(PageId(page), create_patch(0, &[page as u8; 8000]))]);
+        }
+        history.commit_batch().await;
+    }
+    let transport = Transport::default().clone_as_read_only();
+    let log = LogClient::new(Arc::new(cluster.create_config(CLIENT)), transport, "reader").unwrap();
+    history.check_log(&log, Lsn(0)).await;
+    history.check_log(&log, history.commits[5].lsn).await;
 }

@@ -248,9 +248,9 @@ impl Credentials {
         Some((self.authenticate_connection(Some(token.as_bytes()), grant)?, token))
     }
 
-    /// Returns the access that the value of an HTTP `authorization` header grants.
-    pub fn authenticate_header(&self, header: Option<&[u8]>) -> Option<Access> {
-        self.authenticate(header.and_then(parse_bearer_token))
+    /// Returns the access that the value of an HTTP `authorization` header gives to the connection of `grant`.
+    pub fn authenticate_header(&self, header: Option<&[u8]>, grant: &Grant) -> Option<Access> {
+        self.authenticate_connection(header.and_then(parse_bearer_token), grant)
     }
 
     /// Connects to `address`: `host:port`, with TLS if the cluster uses it, or the absolute path of a
@@ -296,7 +296,7 @@ impl Credentials {
 }
 
 /// Returns the token in the value of an HTTP `authorization` header.
-pub(crate) fn parse_bearer_token(header: &[u8]) -> Option<&[u8]> {
+fn parse_bearer_token(header: &[u8]) -> Option<&[u8]> {
     // The scheme is case-insensitive, and any number of spaces follows it (RFC 9110, 11.1 and 11.4).
     let (scheme, token) = header.split_first_chunk::<7>()?;
     scheme.eq_ignore_ascii_case(b"Bearer ").then(|| token.trim_ascii_start())

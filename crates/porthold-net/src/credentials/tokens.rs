@@ -7,8 +7,8 @@ const MIN_TOKEN_BYTES: usize = 16;
 /// Starts a generated token. It is shorter than [`MIN_TOKEN_BYTES`], so no truncation can remove it.
 const GENERATED_PREFIX: &str = "porthold_";
 const GENERATED_TOKEN_BYTES: usize = GENERATED_PREFIX.len() + 64;
-const BEGIN_LINE: &str = "# begin";
-const END_LINE: &str = "# end";
+/// The first and the last line of a generated list. It is blank, since release 0.5.0 skips no other line.
+const BOUNDARY_LINE: &str = "\t";
 
 impl Credentials {
     /// Returns the token that consists of `random_bits`.
@@ -18,17 +18,13 @@ impl Credentials {
 
     /// Returns the text of [`Self::ACCEPTED_TOKENS_FILE`] with the token lines among `lines`.
     pub fn format_accepted_tokens<'a>(lines: impl IntoIterator<Item = &'a str>) -> String {
-        let lines = lines.into_iter().filter(|line| is_token_line(line.trim()));
-        Vec::from_iter([BEGIN_LINE].into_iter().chain(lines).chain([END_LINE])).join("\n")
+        let lines = lines.into_iter().filter(|line| !line.trim().is_empty());
+        Vec::from_iter([BOUNDARY_LINE].into_iter().chain(lines).chain([BOUNDARY_LINE])).join("\n")
     }
 }
 
-fn is_token_line(line: &str) -> bool {
-    !["", BEGIN_LINE, END_LINE].contains(&line)
-}
-
 fn decode_text(bytes: &[u8]) -> ParseResult<&str> {
-    Ok(str::from_utf8(bytes)?.trim_start_matches('\u{feff}').trim())
+    Ok(str::from_utf8(bytes)?.trim_start_matches('\u{feff}'))
 }
 
 fn parse_token(token: &str) -> ParseResult<String> {
@@ -51,7 +47,7 @@ fn parse_token(token: &str) -> ParseResult<String> {
 }
 
 pub(super) fn parse_token_file(bytes: &[u8]) -> ParseResult<String> {
-    parse_token(decode_text(bytes)?)
+    parse_token(decode_text(bytes)?.trim())
 }
 
 pub(super) fn parse_accepted_tokens(bytes: &[u8]) -> ParseResult<Vec<(Access, String)>> {
@@ -62,16 +58,16 @@ pub(super) fn parse_accepted_tokens(bytes: &[u8]) -> ParseResult<Vec<(Access, St
         );
     }
     let text = decode_text(bytes)?;
-    let lines = text.lines().map(str::trim);
-    if text.starts_with(BEGIN_LINE) && !lines.clone().any(|line| line == END_LINE) {
-        return Err(format!("the file is truncated: it lacks the line `{END_LINE}`").into());
+    let mut lines = text.lines();
+    if lines.next() == Some(BOUNDARY_LINE) && !lines.any(|line| line == BOUNDARY_LINE) {
+        return Err("the file is truncated: its first line is one tab, and no later line is".into());
     }
     let parse_line = |line: &str| match line.split_once(' ') {
         Some(("read-write", token)) => Ok((Access::ReadWrite, parse_token(token)?)),
         Some(("read-only", token)) => Ok((Access::ReadOnly, parse_token(token)?)),
         _ => Err("each line must be `read-write TOKEN` or `read-only TOKEN`".into()),
     };
-    lines.filter(|line| is_token_line(line)).map(parse_line).collect()
+    text.lines().map(str::trim).filter(|line| !line.is_empty()).map(parse_line).collect()
 }
 
 #[cfg(test)]
@@ -92,5 +88,12 @@ mod tests {
         for length in 0..text.len() {
             assert!(parse_accepted_tokens(&text.as_bytes()[..length]).is_err(), "length={length}");
         }
+    }
+
+    /// The previous release must start with the file after a rollback.
+    #[test]
+    fn generated_list_has_only_token_lines_and_blank_lines() {
+        let line = "read-write 0123456789abcdef01";
+        assert_eq!(Credentials::format_accepted_tokens([line]).trim(), line);
     }
 }

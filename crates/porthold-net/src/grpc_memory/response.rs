@@ -19,6 +19,8 @@ use crate::memory::attach_owner;
 
 /// The chunks of one call that HTTP/2 may queue. Messages that wait meanwhile share the next chunk.
 const MAX_QUEUED_CHUNKS: usize = 4;
+/// A large commit fills the queues of all subscribers at once, and the read-only share is the smaller.
+const MAX_READ_ONLY_CHUNKS: usize = 1;
 
 struct MeteredBody {
     body: Body,
@@ -34,7 +36,9 @@ pub(super) fn meter_response(mut response: Response<Body>, call: EntryCharge) ->
     attach_to_status(response.headers_mut(), &call);
     response.map(|body| {
         let buffer = call.connection.account.create_charge();
-        let queue_slots = PollSemaphore::new(Arc::new(Semaphore::new(MAX_QUEUED_CHUNKS)));
+        let is_read_only = call.connection.account.is_read_only();
+        let slot_count = if is_read_only { MAX_READ_ONLY_CHUNKS } else { MAX_QUEUED_CHUNKS };
+        let queue_slots = PollSemaphore::new(Arc::new(Semaphore::new(slot_count)));
         Body::new(MeteredBody { body, call, buffer, queue_slots })
     })
 }

@@ -22,8 +22,8 @@ use porthold_cluster::{Error, VersionRecord, wait_for_cluster_version};
 use porthold_config::{ClusterConfig, NodeConfig, Role};
 use porthold_core::metrics::{Registry, Series};
 use porthold_net::{
-    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, HttpConnection, IsolationCause,
-    Listener, MemoryLimits, PeerKind, PortFull, Transport, VersionMismatch,
+    Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Grant, HttpConnection,
+    IsolationCause, Listener, MemoryLimits, PeerKind, PortFull, Transport, VersionMismatch,
 };
 use porthold_protocol::version::{BuildVersions, get_cluster_version};
 use porthold_protocol::{
@@ -209,14 +209,11 @@ impl AdminServer {
         }
     }
 
-    /// Returns the request's access, if it is at least `required`.
-    fn authorize(&self, headers: &HeaderMap, required: Access) -> Result<Access, Refusal> {
+    /// Returns the request's access. Its connection closes when the token in `grant` is revoked.
+    fn authorize(&self, headers: &HeaderMap, grant: &Grant) -> Result<Access, Refusal> {
         let authorization = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
-        match self.transport.credentials().authenticate_header(authorization) {
+        match self.transport.credentials().authenticate_header(authorization, grant) {
             None => Err((StatusCode::UNAUTHORIZED, "the bearer token is missing or wrong".into())),
-            Some(access) if access < required => {
-                Err((StatusCode::FORBIDDEN, "the command requires the read-write token".into()))
-            }
             Some(_)
                 if headers.get(NODE_HEADER).is_some_and(|expected| *expected != self.identity) =>
             {
@@ -328,13 +325,13 @@ async fn require_version(
 async fn establish_connection(
     State(server): Server,
     Extension(permit): Extension<Arc<ConnectionPermit>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
-    let admission = server.authorize(request.headers(), Access::ReadOnly).and_then(|access| {
-        let kind = if access == Access::ReadOnly { PeerKind::Reader } else { PeerKind::Client };
+    let admission = server.authorize(request.headers(), permit.get_grant()).and_then(|access| {
+        request.extensions_mut().insert(access);
         let refuse = |full: PortFull| (StatusCode::SERVICE_UNAVAILABLE, full.to_string());
-        permit.establish(kind).map_err(refuse)
+        permit.establish(PeerKind::for_client(access)).map_err(refuse)
     });
     let mut response = match admission {
         Ok(()) => next.run(request).await,
@@ -345,6 +342,13 @@ async fn establish_connection(
         response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
     response
+}
+
+fn require_write_access(access: Access) -> Result<(), Refusal> {
+    if access < Access::ReadWrite {
+        return Err((StatusCode::FORBIDDEN, "the command requires the read-write token".into()));
+    }
+    Ok(())
 }
 
 /// Charges a reply that is built without waiting, until the socket has taken it.
@@ -421,10 +425,10 @@ async fn export_hot_list(
 async fn execute_command(
     State(server): Server,
     Extension(exemption): Extension<TimeoutExemption>,
-    headers: HeaderMap,
+    Extension(access): Extension<Access>,
     Json(command): Json<AdminCommand>,
 ) -> Result<Json<()>, Refusal> {
-    server.authorize(&headers, Access::ReadWrite)?;
+    require_write_access(access)?;
     if matches!(command, AdminCommand::StopIngest | AdminCommand::HoldLag { bytes: 1.. }) {
         server.require_faults()?;
     }
@@ -435,17 +439,20 @@ async fn execute_command(
     result.map(Json).map_err(convert_error)
 }
 
-async fn reload_nodes(State(server): Server, headers: HeaderMap) -> Result<Json<()>, Refusal> {
-    server.authorize(&headers, Access::ReadWrite)?;
+async fn reload_nodes(
+    State(server): Server,
+    Extension(access): Extension<Access>,
+) -> Result<Json<()>, Refusal> {
+    require_write_access(access)?;
     server.reload_nodes().map(Json).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
 }
 
 /// Returns the digest of the files. It could confirm a guess of the read-write token, so it requires that.
 async fn reload_credentials(
     State(server): Server,
-    headers: HeaderMap,
+    Extension(access): Extension<Access>,
 ) -> Result<Json<String>, Refusal> {
-    server.authorize(&headers, Access::ReadWrite)?;
+    require_write_access(access)?;
     let credentials = server.transport.credentials().clone();
     let reload = move || credentials.reload_files().map(|()| credentials.compute_digest());
     porthold_net::run_blocking(reload).await.map(Json).map_err(convert_error)
@@ -453,19 +460,19 @@ async fn reload_credentials(
 
 async fn finalize_version(
     State(server): Server,
-    headers: HeaderMap,
+    Extension(access): Extension<Access>,
     Json(version): Json<u32>,
 ) -> Result<Json<()>, Refusal> {
-    server.authorize(&headers, Access::ReadWrite)?;
+    require_write_access(access)?;
     server.raise_cluster_version(version).await.map(Json).map_err(convert_error)
 }
 
 async fn set_isolation(
     State(server): Server,
-    headers: HeaderMap,
+    Extension(access): Extension<Access>,
     Json(is_isolated): Json<bool>,
 ) -> Result<Json<()>, Refusal> {
-    server.authorize(&headers, Access::ReadWrite)?;
+    require_write_access(access)?;
     if is_isolated {
         server.require_faults()?;
     }

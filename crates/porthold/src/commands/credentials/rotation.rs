@@ -164,7 +164,7 @@ impl Directory<'_> {
     fn write_text(&self, name: &str, text: &str) -> Result<()> {
         if !self.has_text(name, text) {
             let path = self.0.join(name);
-            write_file(&path, format!("{}\n", text.trim()).as_bytes(), true)?;
+            write_file(&path, format!("{}\n", text.trim_end_matches('\n')).as_bytes(), true)?;
             print_line(format_args!("Wrote {}", path.display()));
         }
         Ok(())
