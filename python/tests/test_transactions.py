@@ -105,6 +105,26 @@ class TransactionTest(unittest.TestCase):
         self.assertFalse(connection.in_transaction)
         self.assertEqual(self.query_balances(self.other), [100, 25])
 
+    def test_release_of_a_savepoint_of_a_script_commits(self):
+        connection = self.connect(isolation_level=None)
+        connection.executescript(f"SAVEPOINT outer; {DEBIT}")
+        connection.execute("RELEASE outer")
+        self.assertFalse(connection.in_transaction)
+        self.assertEqual(self.query_balances(connection), [75, 0])
+
+    @unittest.skipIf(sys.version_info < (3, 12), "`autocommit` needs Python 3.12")
+    def test_commit_by_a_script_or_a_setting_loses_no_transaction(self):
+        connection = self.connect(autocommit=True)
+        connection.execute("BEGIN")
+        script = f"""CREATE TRIGGER "a;b" AFTER DELETE ON accounts BEGIN SELECT ';'; END; -- ;
+            {DEBIT}; COMMIT; SELECT missing"""
+        self.assertRaisesRegex(sqlite3.Error, "missing", connection.executescript, script)
+        connection.execute("BEGIN")
+        connection.execute(CREDIT)
+        connection.autocommit = True
+        self.assertFalse(connection.in_transaction)
+        self.assertEqual(self.query_balances(connection), [75, 25])
+
     def test_error_that_keeps_the_transaction_refuses_nothing(self):
         with self.connect() as connection:
             connection.execute(DEBIT)

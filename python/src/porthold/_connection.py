@@ -120,10 +120,12 @@ class Connection(sqlite3.Connection):
         return False
 
     def __setattr__(self, name: str, value: Any) -> None:
-        if (name == "isolation_level" and value is None) or (
+        # The sqlite3 module commits for both new values.
+        if name == "autocommit" and value is True and getattr(self, name, None) is True:
+            self._run_call(Statement(Kind.COMMIT), super().__setattr__, name, value)
+        elif (name == "isolation_level" and value is None) or (
             name == "autocommit" and value is True
         ):
-            # The sqlite3 module commits.
             self._end_transaction(Kind.COMMIT, super().__setattr__, name, value)
         else:
             super().__setattr__(name, value)
@@ -180,10 +182,12 @@ class Connection(sqlite3.Connection):
             elif self._cursors and not (transaction.is_open or is_nested or is_end):
                 self._buffer_cursors()
             if is_end:
-                transaction.record_end()
+                transaction.expect_end()
             try:
                 result = self._call_sqlite(function, *arguments)
-                if statement.kind is Kind.SCRIPT and not _is_in_sqlite_transaction(self):
+                # The savepoints of a script are unknown.
+                may_commit = statement.kind in (Kind.SCRIPT, Kind.RELEASE)
+                if may_commit and not _is_in_sqlite_transaction(self):
                     transaction.record_end()
                 transaction.record_success(statement)
                 return result

@@ -6,7 +6,7 @@ import sqlite3
 from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING, Any, Self
 
-from ._statement import Kind, Statement, parse_statement
+from ._statement import Kind, Statement, parse_statement, split_script
 
 if TYPE_CHECKING:
     from ._connection import Connection
@@ -33,14 +33,16 @@ class Cursor(sqlite3.Cursor):
     def executescript(self, script: str, /) -> sqlite3.Cursor:
         connection = self.connection
         self._discard_rows()
-        statement = Statement(Kind.SCRIPT)
+        parts = [(Statement(Kind.SCRIPT), script)]
         if connection._has_legacy_transaction_control():
             # The sqlite3 module commits first, so an error of the script loses no transaction.
             connection._check_transaction()
             connection._commit()
-        elif parse_statement(script).kind is Kind.ROLLBACK:
-            statement = Statement(Kind.ROLLBACK)
-        connection._run_call(statement, sqlite3.Cursor.executescript, self, script)
+        elif connection.in_transaction and isinstance(script, str):
+            # An error that follows the script's own COMMIT has not rolled that transaction back.
+            parts = [(parse_statement(sql), sql) for sql in split_script(script)]
+        for statement, sql in parts:
+            connection._run_call(statement, sqlite3.Cursor.executescript, self, sql)
         return self
 
     def fetchone(self) -> Any:
@@ -88,7 +90,8 @@ class Cursor(sqlite3.Cursor):
 
     def _start_statement(
         self, statement: Statement, method: Callable[..., Any], sql: str, parameters: Any
-    ) -> None:
+    ) -> Any:
+        """Returns the description of the statement's columns, or None if it has none."""
         connection = self.connection
         if connection._is_returning_outside_transaction(statement):
             # SQLite would yield the rows before its commit, whose failure the module can ignore.
@@ -96,18 +99,28 @@ class Cursor(sqlite3.Cursor):
                 lambda: sqlite3.Cursor.fetchall(method(self, sql, parameters))
             )
             self._buffered_rows = collections.deque(rows)
-            return
+            return self.description
         # An exception from a signal handler can follow the call at once.
         connection._add_cursor(self)
         method(self, sql, parameters)
         if self.description is None:
             connection._remove_cursor(self)
+        return self.description
+
+    def _reset_statement(self) -> None:
+        try:
+            sqlite3.Cursor.execute(self, "")
+        except sqlite3.ProgrammingError:
+            raise
+        except sqlite3.DatabaseError:
+            # After the reset, Python 3.12 and later can raise the connection's previous result code.
+            pass
 
     def _discard_rows(self) -> None:
         """Ends the cursor's last statement."""
         with self.connection._lock:
             if self.connection._has_cursor(self):
-                sqlite3.Cursor.execute(self, "")
+                self._reset_statement()
                 self.connection._remove_cursor(self)
             self._buffered_rows = self._buffered_error = None
 
@@ -121,7 +134,7 @@ class Cursor(sqlite3.Cursor):
         except Exception as error:
             self._buffered_error = error
             # An error of a converter or of `row_factory` leaves the statement running.
-            sqlite3.Cursor.execute(self, "")
+            self._reset_statement()
 
     def _take_buffered_rows(self, rows: collections.deque[Any], row_count: int) -> list[Any]:
         if row_count > len(rows) and self._buffered_error is not None:

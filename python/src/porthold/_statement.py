@@ -4,6 +4,7 @@ import enum
 import functools
 import itertools
 import re
+import sqlite3
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -12,6 +13,8 @@ _TOKEN_PATTERN = re.compile(
     r"""--[^\n]*|/\*.*?(?:\*/|\Z)|((?:'[^']*')+|(?:"[^"]*")+|(?:`[^`]*`)+|\[[^\]]*\]|[\w$:@]+)""",
     re.DOTALL,
 )
+# Other matches skip the semicolons of comments, literals and names.
+_SEMICOLON_PATTERN = re.compile(f"{_TOKEN_PATTERN.pattern}|;", re.DOTALL)
 # As in ROLLBACK TRANSACTION name TO SAVEPOINT name.
 _MAX_CONTROL_TOKEN_COUNT = 6
 
@@ -41,6 +44,18 @@ class Statement(NamedTuple):
 def parse_statement(sql: object) -> Statement:
     """The sqlite3 module raises the error for an `sql` that is not text."""
     return _parse_text(sql) if isinstance(sql, str) else Statement(Kind.OTHER)
+
+
+def split_script(script: str) -> list[str]:
+    """Returns the text of each statement, and then any incomplete rest. The result is never empty."""
+    statements, start = [], 0
+    for match in _SEMICOLON_PATTERN.finditer(script):
+        # The body of a trigger has semicolons too.
+        if match[0] == ";" and sqlite3.complete_statement(sql := script[start : match.end()]):
+            statements.append(sql)
+            start = match.end()
+    rest = script[start:]
+    return [*statements, rest] if rest.strip() or not statements else statements
 
 
 @functools.lru_cache(maxsize=1024)

@@ -25,6 +25,12 @@ class Transaction:
             self.is_open = True
         elif self.is_open:
             self.is_lost = True
+        else:
+            self._savepoint_names.clear()
+
+    def expect_end(self) -> None:
+        """Precedes a commit or a rollback. If that fails, SQLite may keep the savepoints."""
+        self.is_open = self.is_lost = False
 
     def record_end(self) -> None:
         self.is_open, self.is_lost, self._savepoint_names = False, False, []
@@ -33,6 +39,8 @@ class Transaction:
         """Precedes the `update_state` that follows `statement`."""
         if statement.kind is not Kind.WAIT:
             self.is_empty = statement.kind in _EMPTY_KINDS
+        if statement.kind in _EMPTY_KINDS:
+            self._savepoint_names.clear()
         if not statement.savepoint_name:
             return
         if statement.kind is Kind.SAVEPOINT:

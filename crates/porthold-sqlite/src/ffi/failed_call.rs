@@ -62,7 +62,7 @@ impl Tracer {
             return;
         }
         let reason = error.to_string();
-        self.request_all_end_events();
+        self.request_matching_end_events(|_| true);
         self.transaction.record_failure(&reason);
         if self.is_compiling() && layout.count_running_statements(connection) > 0 {
             self.call_failures.schema_failure.replace(Some(reason.clone()));
@@ -70,7 +70,7 @@ impl Tracer {
             layout.ignores_schema_errors.clear_bit(connection);
         }
         // With no statement, the caller of the method returns its code to the application.
-        if self.get_depth() > 0 && self.call_failures.pending.borrow().is_none() {
+        if self.get_depth() > 0 && !self.has_pending_failure() {
             let flag = layout.interrupt.filter(|flag| !flag.is_set(connection));
             connection.interrupt_statements();
             self.call_failures.pending.replace(Some(CallFailure { code, reason, flag }));
@@ -96,6 +96,12 @@ impl Tracer {
         let CallFailure { code, reason, .. } = pending.as_ref()?;
         set_last_error(reason.clone(), *code);
         Some(*code)
+    }
+
+    /// Returns whether the outermost statement will fail, because a call under it has.
+    #[inline]
+    pub fn has_pending_failure(&self) -> bool {
+        self.call_failures.pending.borrow().is_some()
     }
 
     #[inline]
@@ -129,7 +135,7 @@ impl Tracer {
             {
                 self.layout.replace_result_code(statement, old_code, SQLITE_OK);
             }
-            if self.call_failures.pending.borrow().is_none() {
+            if !self.has_pending_failure() {
                 return;
             } else if self.get_depth() > 0 {
                 return self.prevent_commit();

@@ -38,6 +38,8 @@ pub(super) struct Transaction {
     savepoints: RefCell<Vec<Vec<u8>>>,
     /// Whether the first savepoint began the transaction.
     began_with_savepoint: Cell<bool>,
+    /// Whether a `BEGIN` is known to have begun it.
+    began_with_begin: Cell<bool>,
     /// Whether SQLite's rollback has dropped the savepoints.
     has_lost_savepoints: Cell<bool>,
     /// Whether nothing has started since the failure, or since a later error.
@@ -50,6 +52,10 @@ impl Transaction {
     #[inline]
     pub fn has_failed(&self) -> bool {
         self.failure.borrow().is_some()
+    }
+
+    pub fn may_have_begun_with_savepoint(&self) -> bool {
+        !self.began_with_begin.get()
     }
 
     /// Does nothing outside a transaction.
@@ -74,6 +80,7 @@ impl Transaction {
         self.is_implicit.set(false);
         self.savepoints.borrow_mut().clear();
         self.began_with_savepoint.set(false);
+        self.began_with_begin.set(false);
         self.has_lost_savepoints.set(false);
         self.has_failed_commit.set(false);
     }
@@ -89,6 +96,7 @@ impl Transaction {
     /// Records a statement that has succeeded, and has left the transaction open.
     fn record_statement(&self, statement: ControlStatement) {
         match statement {
+            ControlStatement::Begin => self.began_with_begin.set(true),
             ControlStatement::Savepoint(name) => {
                 self.began_with_savepoint.update(|began| began || !self.is_open.get());
                 self.savepoints.borrow_mut().push(name);
@@ -108,6 +116,12 @@ impl Transaction {
             _ => {}
         }
     }
+}
+
+fn describe_code(code: c_int) -> String {
+    // SAFETY: SQLite returns a static C string for every code.
+    let text = unsafe { borrow_text((get_api().errstr)(code)) };
+    text.unwrap_or_default().to_string_lossy().into_owned()
 }
 
 impl Tracer {
@@ -270,13 +284,51 @@ impl Tracer {
         }
     }
 
+    /// Keeps a transaction open that a nested statement's error has ended. Its caller can ignore or replace the code.
+    ///
+    /// # Safety
+    ///
+    /// `statement` is a nested one at its end event.
+    #[inline]
+    pub unsafe fn check_nested_statement(self: &Rc<Self>, statement: *mut sqlite3_stmt) {
+        let Self { connection, layout, transaction, .. } = &**self;
+        // SAFETY: guaranteed by the caller.
+        let code = unsafe { layout.get_result_code(statement) } & 0xff;
+        if ROLLBACK_CODES.contains(&code)
+            && transaction.is_open.get()
+            && connection.is_autocommit()
+            && !layout.is_ending_transaction(*connection)
+            && !self.has_pending_failure()
+        {
+            transaction.record_failure(&describe_code(code));
+            // Only the result of the outermost statement reaches the driver.
+            transaction.follows_error.set(false);
+            // The next statement tries again.
+            let _ = self.keep_transaction_open();
+        }
+    }
+
+    /// Gives an end event to the statement under which SQLite is rolling back. Only that event tells the
+    /// application's own end of a transaction from an error.
+    pub fn observe_rollback(self: &Rc<Self>) {
+        if self.transaction.has_failed() {
+            self.request_end_events();
+        }
+        if !self.connection.is_autocommit()
+            && self.layout.count_executing_statements(self.connection) > 0
+        {
+            self.request_matching_end_events(|statement| {
+                // SAFETY: the statement is running.
+                ROLLBACK_CODES.contains(&(unsafe { self.layout.get_result_code(statement) } & 0xff))
+            });
+        }
+    }
+
     /// SQLite has ended the transaction under a statement whose result is `code`.
     fn handle_transaction_end(self: &Rc<Self>, control: Option<ControlStatement>, code: c_int) {
         let transaction = &self.transaction;
         if ROLLBACK_CODES.contains(&code) {
-            // SAFETY: SQLite returns a static C string for every code.
-            let text = unsafe { borrow_text((get_api().errstr)(code)) }.unwrap_or_default();
-            transaction.record_failure(&text.to_string_lossy());
+            transaction.record_failure(&describe_code(code));
         }
         let is_requested = match &control {
             Some(ControlStatement::Commit | ControlStatement::Rollback) => true,

@@ -251,7 +251,15 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         _ => Ok(()),
     };
     // SAFETY: SQLite passes an open file.
-    unsafe { run_checked_method(file, get_code, lock) }
+    unsafe {
+        if level == SQLITE_LOCK_RESERVED
+            && get_state_for_release(file).is_some_and(OpenFile::take_restart_request)
+        {
+            // `sqlite3_step` runs the statement again.
+            return SQLITE_SCHEMA;
+        }
+        run_checked_method(file, get_code, lock)
+    }
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {

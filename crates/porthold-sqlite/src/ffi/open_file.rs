@@ -54,6 +54,8 @@ pub(super) struct OpenFile {
     /// Only reported back to `PRAGMA mmap_size`: a page at any offset can be fetched.
     pub mmap_size: i64,
     must_invalidate_page_cache: bool,
+    /// Whether SQLite is known to have read a positive page count from the header.
+    has_page_count: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
     /// Whether the library is running that pragma to its end for the application.
@@ -120,6 +122,7 @@ impl OpenFile {
             connection: std::ptr::null(),
             mmap_size: 0,
             must_invalidate_page_cache: false,
+            has_page_count: false,
             is_commit_allowed: None,
             is_running_incremental_vacuum: false,
             returns_rows_early: false,
@@ -396,6 +399,25 @@ impl OpenFile {
     /// Returns false where `autocommit_returning=1` asks for the behavior of a local file.
     pub fn must_reset_busy_writes(&self) -> bool {
         !self.session.options.allows_autocommit_returning || !self.get_connection().is_autocommit()
+    }
+
+    /// Returns true, once, if the statement that asks for the write lock must run again.
+    ///
+    /// SQLite decides whether the file is empty from the page count of its previous transaction, which
+    /// is 0 at first. A `ROLLBACK TO` the savepoint that began the transaction then drops every table.
+    pub fn take_restart_request(&mut self) -> bool {
+        if self.has_page_count || self.session.get_file_size() == 0 {
+            return false;
+        }
+        self.has_page_count = true;
+        let connection = self.get_connection();
+        self.session.pipeline.is_none()
+            && !connection.is_autocommit()
+            && !connection.has_transaction(self.object)
+            && self.get_tracer().is_some_and(|tracer| {
+                tracer.transaction.may_have_begun_with_savepoint()
+                    && tracer.layout.count_executing_statements(connection) > 0
+            })
     }
 
     pub fn acquire_reserved_lock(&mut self) -> VfsResult<()> {

@@ -185,14 +185,10 @@ unsafe extern "C" fn check_commit(table: *mut sqlite3_vtab) -> c_int {
     })
 }
 
-/// Only the end event tells the application's own end of a failed transaction from another error.
 unsafe extern "C" fn observe_rollback(table: *mut sqlite3_vtab) -> c_int {
     // SAFETY: SQLite passes an observer's table.
     let tracer = unsafe { (*get_observer(table)).tracer.upgrade() };
-    tracer
-        .iter()
-        .filter(|tracer| tracer.transaction.has_failed())
-        .for_each(Tracer::request_end_events);
+    tracer.iter().for_each(Tracer::observe_rollback);
     SQLITE_OK
 }
 

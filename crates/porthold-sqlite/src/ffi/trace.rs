@@ -181,10 +181,15 @@ impl Tracer {
     }
 
     /// Includes the statements of blobs and of schema loads, and those that may be between two rows.
-    pub fn request_all_end_events(self: &Rc<Self>) {
+    pub fn request_matching_end_events(
+        self: &Rc<Self>,
+        is_match: impl Fn(*mut sqlite3_stmt) -> bool,
+    ) {
         // The callback of `sqlite3_profile` expects a text.
         let needs_text = self.layout.get_trace(self.connection).mask & LEGACY_PROFILE != 0;
-        for statement in self.connection.list_running_statements() {
+        for statement in
+            self.connection.list_running_statements().filter(|&handle| is_match(handle))
+        {
             self.install_callback();
             // SAFETY: the statement is running.
             unsafe {
@@ -334,8 +339,13 @@ impl Tracer {
 
     /// Makes a statement fail before its first read. SQLite ignores the callback's result.
     #[cold]
-    fn refuse_statement(&self, statement: *mut sqlite3_stmt, error: &VfsError, is_outermost: bool) {
-        let Self { connection, layout, .. } = *self;
+    fn refuse_statement(
+        self: &Rc<Self>,
+        statement: *mut sqlite3_stmt,
+        error: &VfsError,
+        is_outermost: bool,
+    ) {
+        let Self { connection, layout, .. } = **self;
         // The application's callback can run a statement at the end event of a refused one.
         if let Some(Refusal { flag: Some(flag), .. }) = self.refusal.take() {
             flag.clear_bit(connection);
@@ -344,6 +354,10 @@ impl Tracer {
         let code = report_error(error, if is_refused { SQLITE_PERM } else { SQLITE_IOERR_READ });
         // The caller of a nested read could ignore its error. Clearing the flag needs the end event.
         let fails_alone = is_outermost && !self.is_compiling() && !self.is_replaced();
+        // Otherwise the flag would stay set while a cursor is open, and stop the application's `ROLLBACK`.
+        if !fails_alone && self.transaction.has_failed() {
+            self.record_failed_call(error, code);
+        }
         let flag = layout.interrupt.filter(|flag| fails_alone && !flag.is_set(connection));
         connection.interrupt_statements();
         self.refusal.set(Some(Refusal { statement, code, flag }));
@@ -399,6 +413,8 @@ impl Tracer {
             if is_outermost {
                 self.update_transaction(statement);
                 self.discard_schema();
+            } else {
+                self.check_nested_statement(statement);
             }
             // A progress handler, an interrupt or a failed allocation can follow the commit.
             if let Some(token) = token

@@ -66,6 +66,22 @@ impl Scenario {
 }
 
 #[test]
+fn rollback_to_the_first_savepoint_keeps_the_tables() {
+    const MIGRATION: &str = "SAVEPOINT a; PRAGMA user_version=3; ROLLBACK TO a; RELEASE a";
+    let primary = Cluster::new().start_node("bank", LARGE_CACHE_BYTES, |_| {}).promote();
+    // This connection has last seen an empty file.
+    let early_reader = primary.connect();
+    assert_eq!(query_value::<i64>(&early_reader, "SELECT count(*) FROM sqlite_schema"), 0);
+    primary.create_accounts(10);
+    let traced_connection = primary.connect();
+    set_trace(&traced_connection, false);
+    for connection in [early_reader, traced_connection, primary.connect()] {
+        connection.execute_batch(MIGRATION).unwrap();
+        assert_eq!(get_total(&primary.connect()), 1_000);
+    }
+}
+
+#[test]
 fn failed_transaction_lasts_until_the_application_ends_it() {
     for replaces_trace in [false, true] {
         for (end_sql, succeeds) in [("ROLLBACK", true), ("COMMIT", false), ("END", false)] {

@@ -102,7 +102,8 @@ def join_sessions(database: Database) -> list[Session]:
     if session is None:
         _local.session = session = Session()
     sessions = [session]
-    if not getattr(_local, "is_request", False):
+    # A task keeps the context of the request that started it, and can outlive that request.
+    if _request_sessions.get(id(session)) is not session:
         references = _request_sessions.valuerefs()
         sessions += [other for reference in references if (other := reference()) is not None]
     try:
@@ -115,7 +116,7 @@ def join_sessions(database: Database) -> list[Session]:
 
 def start_request(session: Session) -> None:
     """`session` stays that of this thread or task until its next request, for a streaming body."""
-    _local.session, _local.is_request = session, True
+    _local.session = session
     _request_sessions[id(session)] = session
 
 

@@ -12,9 +12,9 @@ from django.db.backends.base.base import BaseDatabaseWrapper
 from django.db.backends.sqlite3 import base, client, features
 
 from .._cluster_file import NodeSelection, read_cluster_file, select_node
-from .._connection import Connection
-from .._cursor import Cursor
+from .._connection import Connection, add_base_class
 from .._extension import EXTENSION_PATH, load_extension
+from .._statement import Kind, Statement
 from .._uri import DEFAULT_TIMEOUT, create_uri
 from ._session import NAME_KEY_LENGTH, Session, Token, create_key, join_sessions
 from ._testing import TEST_NAME_PREFIX, DatabaseCreation, is_running_tests
@@ -80,30 +80,31 @@ class DatabaseFeatures(features.DatabaseFeatures):
         return True
 
 
-class CursorWrapper(base.SQLiteCursorWrapper, Cursor):
-    """Makes each transaction part of the current session."""
+class SessionConnection(Connection):
+    """Makes each transaction part of the current session, whichever cursor runs it."""
 
-    database: "DatabaseWrapper"
+    # None until Django has initialized the connection.
+    database: "DatabaseWrapper | None" = None
 
-    def execute(self, query: str, params: Any = None) -> Any:
-        return self._run_in_session(super().execute, query, params)
-
-    def executemany(self, query: str, param_list: Iterable[Any]) -> Any:
-        return self._run_in_session(super().executemany, query, param_list)
-
-    def executescript(self, script: str, /) -> Any:
-        return self._run_in_session(super().executescript, script)
-
-    def _run_in_session(self, method: Callable[..., Any], *arguments: Any) -> Any:
-        self._discard_rows()
-        self.database.join_sessions()
-        self.database.run_and_record(method, *arguments)
+    def _run_call(self, statement: Statement, function: Callable[..., Any], *arguments: Any) -> Any:
+        run_call = functools.partial(super()._run_call, statement, function, *arguments)
+        database = self.database
+        if database is None or statement.kind is Kind.WAIT:
+            return run_call()
+        if not self.in_transaction:
+            if statement.kind in (Kind.COMMIT, Kind.ROLLBACK):
+                return run_call()
+            database.join_sessions()
+        result = database.run_and_record(run_call)
         # Only an `atomic` block surely ends before its response. In a write transaction, the token
         # waits for earlier commits.
-        has_rows = self.description is not None
-        if has_rows and not self.database.in_atomic_block and self.connection.in_transaction:
-            self.database.record_token()
-        return self
+        if result is not None and not database.in_atomic_block and self.in_transaction:
+            database.record_token()
+        return result
+
+    def read_header(self) -> None:
+        """Uses the database outside any session, whose errors are for its client."""
+        super()._run_call(Statement(Kind.OTHER), self._query_token, "PRAGMA schema_version")
 
 
 class DatabaseWrapper(base.DatabaseWrapper):
@@ -133,7 +134,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
         if "transaction_mode" not in options and not options.get("read_only"):
             self.transaction_mode = "IMMEDIATE"
         timeout = options.get("timeout", DEFAULT_TIMEOUT)
-        return {"factory": Connection, "timeout": timeout, **parameters}
+        factory = add_base_class(parameters.get("factory", Connection), SessionConnection)
+        return {"timeout": timeout, **parameters, "factory": factory}
 
     def get_new_connection(self, conn_params: dict[str, Any]) -> Any:
         load_extension()
@@ -143,7 +145,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
         self._selection = selection = _select_node(self.settings_dict)
         self.key = create_key(str(self.settings_dict["NAME"]), selection.cluster_file.database_id)
         uri = _create_settings_uri(self.settings_dict, selection)
-        return super().get_new_connection({**conn_params, "database": uri})
+        connection = super().get_new_connection({**conn_params, "database": uri})
+        connection.database = self
+        return connection
 
     def ensure_connection(self) -> None:
         if is_running_tests():
@@ -162,15 +166,10 @@ class DatabaseWrapper(base.DatabaseWrapper):
             connections[alias].ensure_connection()
             self.creation.set_as_test_mirror(connections[alias].settings_dict)
 
-    def create_cursor(self, name: str | None = None) -> Any:
-        cursor = self.connection.cursor(factory=CursorWrapper)
-        cursor.database = self
-        return cursor
-
     def is_usable(self) -> bool:
         """After a restore, only a new connection works."""
         try:
-            self.connection.execute("PRAGMA schema_version").fetchall()
+            self.connection.read_header()
         except sqlite3.Error:
             return False
         return True
@@ -228,14 +227,6 @@ class DatabaseWrapper(base.DatabaseWrapper):
                 self.connection.rollback()
             raise
 
-    def commit(self) -> None:
-        with self.wrap_database_errors:
-            self.run_and_record(super().commit)
-
-    def rollback(self) -> None:
-        with self.wrap_database_errors:
-            self.run_and_record(super().rollback)
-
     def _close(self) -> None:
         with contextlib.suppress(sqlite3.Error):
             if self.in_atomic_block:
@@ -244,10 +235,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def join_sessions(self) -> None:
         """Before a transaction, waits for all that its sessions have read or written elsewhere."""
-        if self._selection is not None and not self.connection.in_transaction:
-            # If the wait fails, a higher token must not replace one that was never checked.
-            self._sessions = ()
-            self._sessions = join_sessions(self)
+        # If the wait fails, a higher token must not replace one that was never checked.
+        self._sessions = ()
+        self._sessions = join_sessions(self)
 
     def check_session(self, session: Session) -> None:
         """Opens the connection, and waits for the tokens of `session`."""
@@ -256,16 +246,17 @@ class DatabaseWrapper(base.DatabaseWrapper):
         if self._selection is not None and not self.connection.in_transaction:
             session.wait_for_tokens(self)
 
-    def run_and_record(self, function: Callable[..., Any], *arguments: Any) -> None:
+    def run_and_record(self, function: Callable[[], Any]) -> Any:
         """Calls `function`, and records the token unless a transaction stays open."""
         try:
-            function(*arguments)
+            result = function()
         except Exception:
             # An error shows data too, and the earlier rows of `executemany` may have committed.
             with contextlib.suppress(sqlite3.Error):
                 self._record_finished_transaction()
             raise
         self._record_finished_transaction()
+        return result
 
     def _record_finished_transaction(self) -> None:
         if self._is_open() and not self.connection.in_transaction:

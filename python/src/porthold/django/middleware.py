@@ -34,6 +34,8 @@ class SessionTokenMiddleware(MiddlewareMixin):
             response = _create_lost_token_response(request, session)
         if _can_read_in_body(response):
             write_stream_cookie(response)
+            closers = response._resource_closers  # type: ignore[attr-defined]
+            closers.append(lambda: finish_request(session))
         else:
             finish_request(session)
         write_tokens(response, received_tokens, session.tokens)
