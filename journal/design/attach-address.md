@@ -12,7 +12,7 @@ while the node is down, [to block readers or pose as the node](../bugs/clients/o
 |---|---|
 | The node's address in the socket's name | Needs no new message. But a reader of the last release finds no socket, and neither does one whose file has an alias or a proxy for the node |
 | Compare only the log's addresses | Refuses a node that reaches its log through proxies |
-| Ask `CLUSTER.NODES` after the handshake | Works with old nodes, but the write lock's socket takes no command |
+| Ask `CLUSTER.NODES` after the handshake | Chosen only for a node of version 7. It refuses an alias, and the write lock needs a second socket, since its own takes no command |
 | **The reply has digests of the node's and the log's addresses. The node's, or two of the log's, must match** | Chosen. The manual already requires a copy to share no address |
 
 The digests are sent only if both ends offer version 8, so either end may be upgraded or rolled back first. They are checked before the token and the
@@ -28,6 +28,7 @@ node's result, because a node of another copy could otherwise end a reader for g
 | **`SO_PEERCRED`, and a random fallback name that the reader looks up in `/proc/net/unix`** | Chosen. It decides at `connect`, with no timeout |
 
 The trusted users are those who could already replace the reader's configuration. The deployment guide gives both files to the node's user.
+Without TLS, the user who listens at the node's TCP address is trusted too, since every TCP client already sends that user its token and accepts its pages.
 The actual name is in both proofs, so nobody can relay a handshake from the default name to the fallback.
 
 A local user can still bind the node's TCP port while it is down, unless that port is privileged. The node then fails to start, as any server would.

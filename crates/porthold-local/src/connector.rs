@@ -2,7 +2,7 @@
 //!
 //! An abstract socket has no permissions, so any process can hold the node's default name. The node then
 //! listens at a fallback, which `/proc/net/unix` lists. A listener counts only if the kernel reports a user
-//! who could already replace this process's cluster file or credentials.
+//! who could already replace this process's cluster file or credentials, or pose as the node to any TCP client.
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -14,11 +14,14 @@ use porthold_protocol::resp::attach::AttachAddress;
 use rustix::process::{Uid, geteuid};
 
 use crate::socket::Socket;
+use crate::tcp_table::find_listening_user;
 
 pub(crate) struct Connector {
     pub default_address: AttachAddress,
     /// The users whose processes may be the node at an abstract address.
     trusted_user_ids: Vec<u32>,
+    /// The node's TCP address, unless the cluster uses TLS. Every client trusts the user who listens there.
+    plaintext_address: Option<String>,
     /// Whether the last handshake succeeded at the default address. That saves the next one the search.
     is_default_proved: AtomicBool,
 }
@@ -31,7 +34,9 @@ impl Connector {
         {
             trusted_user_ids.extend(path.metadata().map(|metadata| metadata.uid()));
         }
+        let node = cluster.find_node(node_name).filter(|_| !cluster.uses_tls());
         Self {
+            plaintext_address: node.map(|node| node.address.clone()),
             default_address: AttachAddress::new(cluster, node_name),
             trusted_user_ids,
             is_default_proved: AtomicBool::new(false),
@@ -71,7 +76,9 @@ impl Connector {
     ) -> io::Result<(Socket, AttachAddress)> {
         let socket = Socket::connect(address)?;
         let user_id = socket.read_peer_user_id()?;
-        if !self.trusted_user_ids.contains(&user_id) {
+        if !self.trusted_user_ids.contains(&user_id)
+            && self.plaintext_address.as_deref().and_then(find_listening_user) != Some(user_id)
+        {
             return Err(io::Error::other(format!(
                 "the listener has uid={user_id}, which owns neither the cluster file nor the \
                  credentials directory; if that is the node's user, give it either, or set \

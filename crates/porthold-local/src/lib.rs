@@ -29,6 +29,7 @@ mod reads;
 mod request;
 mod socket;
 mod target;
+mod tcp_table;
 mod types;
 mod view;
 mod write_lock;

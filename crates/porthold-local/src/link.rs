@@ -1,4 +1,7 @@
 //! One non-blocking connection to the node: its handshake and its buffers.
+//!
+//! A node of protocol version 7 sends no fingerprint, so its handshake continues with `CLUSTER.NODES`. A
+//! socket of the write lock takes no command, so it is opened only after another socket has asked.
 
 use std::io::IoSliceMut;
 use std::mem::MaybeUninit;
@@ -8,6 +11,7 @@ use porthold_core::{Error, LogPosition, Result};
 use porthold_protocol::resp::attach::{
     AttachAddress, AttachReply, Challenge, MAX_DESCRIPTOR_COUNT, Purpose, Transcript,
 };
+use porthold_protocol::resp::{RespBuffer, parse_reply};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{
@@ -26,6 +30,8 @@ const MAX_IDLE_BUFFER_BYTES: usize = 512 << 10;
 enum Phase {
     AwaitingChallenge,
     AwaitingReply(Box<Transcript>, String),
+    /// It has the descriptors of the reply.
+    AwaitingNodeList(Vec<OwnedFd>),
     Open,
 }
 
@@ -33,6 +39,8 @@ pub(crate) struct Link {
     pub socket: Socket,
     address: AttachAddress,
     phase: Phase,
+    /// Whether the node sends a fingerprint, or has listed its address on the previous socket.
+    is_address_checked: bool,
     /// Received bytes, from the start of a reply.
     pub input: Vec<u8>,
     /// Encoded requests, of which the first `sent_bytes` have been sent.
@@ -49,6 +57,7 @@ impl Link {
             socket,
             address,
             phase,
+            is_address_checked: false,
             input: Vec::new(),
             output: Vec::new(),
             sent_bytes: 0,
@@ -79,24 +88,80 @@ impl Link {
         position: LogPosition,
         purpose: Purpose,
     ) -> Result<Option<Vec<OwnedFd>>> {
-        if let Phase::AwaitingReply(transcript, token) = &self.phase {
-            let Some((reply, descriptors)) = self.receive_message()? else { return Ok(None) };
-            let result = transcript.verify_reply(token, &AttachReply(reply));
-            target.connector.record_handshake(&self.address, result.is_ok());
-            result?;
-            self.phase = Phase::Open;
-            return Ok(Some(descriptors));
+        match &self.phase {
+            Phase::AwaitingChallenge => self.answer_challenge(target, position, purpose)?,
+            Phase::AwaitingReply(transcript, token) => {
+                let Some((reply, descriptors)) = self.receive_message()? else { return Ok(None) };
+                let result = transcript.verify_reply(token, &AttachReply(reply));
+                target.connector.record_handshake(&self.address, result.is_ok());
+                result?;
+                if self.is_address_checked {
+                    self.phase = Phase::Open;
+                    return Ok(Some(descriptors));
+                }
+                self.output.put_array_header(1);
+                self.output.put_bulk(b"CLUSTER.NODES");
+                self.phase = Phase::AwaitingNodeList(descriptors);
+                self.send_output()?;
+            }
+            Phase::AwaitingNodeList(_) => return self.receive_node_list(target, purpose),
+            Phase::Open => unreachable!("the handshake has ended"),
         }
-        let Some((challenge, _)) = self.receive_message()? else { return Ok(None) };
+        Ok(None)
+    }
+
+    fn answer_challenge(
+        &mut self,
+        target: &Target,
+        position: LogPosition,
+        purpose: Purpose,
+    ) -> Result<()> {
+        let Some((challenge, _)) = self.receive_message()? else { return Ok(()) };
         let challenge = Challenge(challenge);
         target.check_identity(challenge.parse_identity()?, &target.node_name)?;
+        self.is_address_checked |= challenge.offers_fingerprint();
+        let purpose = if self.is_address_checked { purpose } else { Purpose::Commands };
         let token = target.get_token();
         let transcript =
             Transcript::answer_challenge(&self.address, &challenge, &token, position, purpose);
         self.output.extend_from_slice(&transcript.request().0);
         self.phase = Phase::AwaitingReply(transcript.into(), token);
-        self.send_output()?;
-        Ok(None)
+        self.send_output()
+    }
+
+    fn receive_node_list(
+        &mut self,
+        target: &Target,
+        purpose: Purpose,
+    ) -> Result<Option<Vec<OwnedFd>>> {
+        self.receive_input()?;
+        let Some((reply, length)) = parse_reply(&self.input).map_err(describe_loss)? else {
+            return Ok(None);
+        };
+        let result = target.check_node_list(reply);
+        target.connector.record_handshake(&self.address, result.is_ok());
+        result?;
+        self.consume_input(length);
+        if purpose == Purpose::WriteLock {
+            return self.replace_socket().map(|()| None);
+        }
+        let Phase::AwaitingNodeList(descriptors) = std::mem::replace(&mut self.phase, Phase::Open)
+        else {
+            unreachable!("the caller has checked the phase")
+        };
+        Ok(Some(descriptors))
+    }
+
+    /// Begins a new handshake with the process that has just listed its address.
+    fn replace_socket(&mut self) -> Result<()> {
+        let socket = Socket::connect(&self.address).map_err(describe_loss)?;
+        // This fails if that process has exited, and so another could have the address.
+        self.receive_input()?;
+        self.shut_down();
+        self.socket = socket;
+        self.phase = Phase::AwaitingChallenge;
+        self.is_address_checked = true;
+        Ok(())
     }
 
     /// Receives a handshake message, which the node sends with one system call.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use porthold_client::Credentials;
 use porthold_config::{CLUSTER_FILE_NAME, ClusterConfig};
 use porthold_core::{DatabaseIdentity, Error, Result};
+use porthold_protocol::resp::Reply;
 use porthold_protocol::resp::attach::AttachAddress;
 
 use crate::connector::Connector;
@@ -13,6 +14,7 @@ use crate::socket::Socket;
 pub(crate) struct Target {
     cluster_file: PathBuf,
     pub node_name: String,
+    node_address: String,
     pub connector: Connector,
     pub identity: DatabaseIdentity,
     pub page_count: u64,
@@ -30,10 +32,10 @@ impl Target {
     pub fn load(path: &Path, node_name: &str, token: Option<String>) -> Result<Self> {
         let cluster_file = if path.is_dir() { path.join(CLUSTER_FILE_NAME) } else { path.into() };
         let cluster = ClusterConfig::load(&cluster_file)?;
-        if !cluster.find_node(node_name).is_some_and(|node| node.role.is_compute()) {
+        let Some(node) = cluster.find_node(node_name).filter(|node| node.role.is_compute()) else {
             let file_name = cluster_file.display();
             return Err(Error::Invalid(format!("{file_name} has no compute node {node_name:?}")));
-        }
+        };
         let token = match token.filter(|_| cluster.credentials.is_some()) {
             Some(token) => TokenSource::Fixed(token.trim().into()),
             None => TokenSource::Files(Credentials::load_for_client(&cluster, &cluster_file)?),
@@ -43,6 +45,7 @@ impl Target {
             // An engine may change its working directory.
             cluster_file: std::path::absolute(&cluster_file).unwrap_or(cluster_file),
             node_name: node_name.into(),
+            node_address: node.address.clone(),
             identity: cluster.get_identity(),
             page_count: cluster.page_count,
             token,
@@ -72,6 +75,25 @@ impl Target {
         }
         let expected = self.identity;
         Err(Error::Diverged(format!("{source} has {identity}, and this reader has {expected}")))
+    }
+
+    /// Fails unless `reply`, to `CLUSTER.NODES`, lists the node at the address in the cluster file.
+    pub fn check_node_list(&self, reply: Reply<'_>) -> Result<()> {
+        let expected =
+            [&self.node_name, &self.node_address].map(|text| Reply::Bulk(text.as_bytes()));
+        let is_this_node =
+            |node| matches!(node, Reply::Array(fields) if fields.take(2).eq(expected));
+        let Reply::Array(mut nodes) = reply else {
+            return Err(Error::Unavailable(format!("the node replied {reply:?} to CLUSTER.NODES")));
+        };
+        if nodes.any(is_this_node) {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "the node at this socket does not list {} at address={}, so it may belong to another \
+             copy of the database; upgrade it, or use its own cluster file",
+            self.node_name, self.node_address
+        )))
     }
 
     /// Fails if the cluster file now describes another database or node, which this reader never accepts.

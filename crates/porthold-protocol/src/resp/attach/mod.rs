@@ -72,6 +72,11 @@ impl Challenge {
         let database = DatabaseId(input.get_u128_le());
         Ok(DatabaseIdentity { database, incarnation: Incarnation(input.get_u64_le()) })
     }
+
+    /// Returns whether the node's reply will tell it from the same node of a copy of its database.
+    pub fn offers_fingerprint(&self) -> bool {
+        supports_fingerprint(&self.0)
+    }
 }
 
 /// The reader's message.
@@ -120,10 +125,7 @@ impl Transcript {
     /// Joins the messages that were exchanged at `address`.
     pub fn new(address: &AttachAddress, challenge: &Challenge, request: AttachRequest) -> Self {
         let parts = [&challenge.0[..], &request.0[..REQUEST_BODY_BYTES], address.name.as_bytes()];
-        let has_fingerprint = |message: &[u8]| {
-            decode_versions(message).is_some_and(|versions| versions.max >= FINGERPRINT_VERSION)
-        };
-        let fingerprint = (has_fingerprint(&challenge.0) && has_fingerprint(&request.0))
+        let fingerprint = (challenge.offers_fingerprint() && supports_fingerprint(&request.0))
             .then_some(address.fingerprint);
         Self { bytes: parts.concat(), request, fingerprint }
     }
@@ -232,6 +234,10 @@ fn decode_versions(message: &[u8]) -> Option<VersionRange> {
     VersionRange::decode_preface(
         *message.as_chunks().0.first_chunk().expect("a message starts with a preface"),
     )
+}
+
+fn supports_fingerprint(message: &[u8]) -> bool {
+    decode_versions(message).is_some_and(|versions| versions.max >= FINGERPRINT_VERSION)
 }
 
 /// Checks the preface of `message`, and returns what follows the nonce.
