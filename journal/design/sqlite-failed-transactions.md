@@ -42,8 +42,8 @@ The savepoint observer's `xSync` fails the commit, even under a new trace callba
 | Under `writable_schema`, discard a partial schema afterwards | Tried. The sweep showed that `PRAGMA index_list` and `no such table` answer from it with no further call |
 
 `tests/vfs/failed_read_sweep.rs` fails each page's read in turn under 54 statements, inside and outside a transaction. All its tests fail without the change.
-It also passed on SQLite 3.40.1, 3.45.1 and 3.50.4. On 3.39.4 a pragma that reads or writes only the header does not check for an interrupt, so it can
-succeed in a failed transaction that still has its lock. That transaction cannot commit.
+It also passed on SQLite 3.40.1, 3.45.1 and 3.50.4. On 3.39.4 a pragma that reads or writes only the header does not check for an interrupt, so in a
+failed transaction it is refused as it compiles.
 
 ## Cost
 

@@ -119,3 +119,41 @@ fn failed_allocation_neither_splits_a_script_nor_loses_the_next_write() {
     }
     check_integrity(&reader);
 }
+
+#[test]
+fn failed_allocation_after_a_script_does_not_hide_its_commit() {
+    install_allocator();
+    let primary = Cluster::new().start_primary();
+    let (reader, connection) = (primary.create_accounts(10), primary.connect());
+    for (expression, replaces_trace) in [
+        ("porthold_execute(?)", false),
+        ("hex(zeroblob(1000 + (porthold_execute(?) > 0)))", false),
+        ("hex(zeroblob(1000 + (porthold_execute(?) > 0)))", true),
+    ] {
+        // The first call allocates more, and would use up the indexes.
+        connection.query_row("SELECT porthold_execute(?)", [DEPOSIT], |_| Ok(())).unwrap();
+        for index in 0.. {
+            let total = get_total(&reader);
+            let mut call = connection.prepare(&format!("SELECT {expression}")).unwrap();
+            if replaces_trace {
+                // SAFETY: the connection is open.
+                unsafe { sqlite3_trace_v2(connection.handle(), 0, None, std::ptr::null_mut()) };
+            }
+            REMAINING_COUNT.set(index);
+            let result = call.query_row([DEPOSIT], |_| Ok(()));
+            let unused_count = REMAINING_COUNT.replace(u64::MAX);
+            let context = format!("index={index} {expression} {replaces_trace} {result:?}");
+            let code = result.as_ref().err().and_then(rusqlite::Error::sqlite_extended_error_code);
+            if code != Some(SQLITE_IOERR_FSYNC) {
+                assert_eq!(get_total(&reader) - total, i64::from(result.is_ok()), "{context}");
+            }
+            if !connection.is_autocommit() {
+                connection.execute_batch("ROLLBACK").unwrap();
+            }
+            if unused_count > 0 {
+                assert!(result.is_ok(), "{context}");
+                break;
+            }
+        }
+    }
+}

@@ -78,6 +78,7 @@ declare_api! {
     60 get_autocommit / sqlite3_get_autocommit (*mut sqlite3) -> c_int;
     64 interrupt / sqlite3_interrupt (*mut sqlite3);
     65 last_insert_rowid / sqlite3_last_insert_rowid (*mut sqlite3) -> i64;
+    67 libversion_number / sqlite3_libversion_number () -> c_int;
     68 malloc / sqlite3_malloc (c_int) -> *mut c_void;
     77 reset / sqlite3_reset (*mut sqlite3_stmt) -> c_int;
     80 result_error / sqlite3_result_error (*mut sqlite3_context, *const c_char, c_int);

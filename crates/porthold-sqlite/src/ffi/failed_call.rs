@@ -64,6 +64,7 @@ impl Tracer {
         let reason = error.to_string();
         self.request_matching_end_events(|_| true);
         self.transaction.record_failure(&reason);
+        self.expire_header_pragmas();
         if self.is_compiling() && layout.count_running_statements(connection) > 0 {
             self.call_failures.schema_failure.replace(Some(reason.clone()));
             // SQLite would keep the part of the schema that it has read. `discard_schema` restores the flag.

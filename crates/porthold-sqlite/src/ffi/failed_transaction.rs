@@ -26,6 +26,12 @@ const ROLLBACK_CODES: [c_int; 5] =
 
 const JDBC_BEGIN_TEXTS: [&CStr; 2] = [c"begin immediate;", c"begin exclusive;"];
 
+/// The pragmas that use only the header. While the lock is held, their runs call no file method.
+const HEADER_PRAGMAS: [&str; 5] =
+    ["application_id", "data_version", "freelist_count", "schema_version", "user_version"];
+/// The first version in which they check for an interrupt, and so can be refused as they start.
+const INTERRUPTIBLE_PRAGMA_VERSION_NUMBER: c_int = 3_040_000;
+
 /// The explicit transaction as the application knows it, which only its outermost statements change.
 #[derive(Default)]
 pub(super) struct Transaction {
@@ -135,6 +141,28 @@ impl Tracer {
         }
     }
 
+    fn must_refuse_header_pragmas(&self) -> bool {
+        self.transaction.has_failed()
+            // SAFETY: the function has no precondition.
+            && unsafe { (get_api().libversion_number)() } < INTERRUPTIBLE_PRAGMA_VERSION_NUMBER
+    }
+
+    /// Makes the pragmas that are compiled already pass [`Self::check_header_pragma`].
+    pub fn expire_header_pragmas(&self) {
+        if self.must_refuse_header_pragmas() {
+            self.connection.expire_statements();
+        }
+    }
+
+    /// Keeps the pragma `name` from compiling if its run could succeed in a failed transaction.
+    pub fn check_header_pragma(&self, name: &CStr) -> VfsResult<()> {
+        let is_match = |other: &str| name.to_bytes().eq_ignore_ascii_case(other.as_bytes());
+        if !self.must_refuse_header_pragmas() || !HEADER_PRAGMAS.into_iter().any(is_match) {
+            return Ok(());
+        }
+        self.check_transaction_usable().inspect_err(|_| self.transaction.follows_error.set(true))
+    }
+
     /// Fails the open transaction, or a new one that the library begins.
     pub fn force_failed_transaction(self: &Rc<Self>, reason: &str) {
         if !self.transaction.is_open.replace(true) {
@@ -157,6 +185,7 @@ impl Tracer {
         if self.connection.is_autocommit() {
             self.layout.autocommit.clear_bit(self.connection);
             self.transaction.has_lost_savepoints.set(true);
+            self.expire_header_pragmas();
         }
         add_savepoint_observer(self.connection, self)
     }

@@ -341,7 +341,7 @@ unsafe fn handle_pragma(
         let Some(name) = borrow_text(*name_buffer) else { return SQLITE_NOTFOUND };
         let value = borrow_text(*value);
         if let Ok(state) = get_state(file) {
-            if let Err(error) = state.check_pragma() {
+            if let Err(error) = state.check_pragma(name) {
                 *message = allocate_message(get_table(), &format_message(&error));
                 return report_error(&error, SQLITE_IOERR_READ);
             }

@@ -147,6 +147,8 @@ impl Call<'_> {
     /// Returns the `token` of a commit. If the calling statement is interrupted, its next step would
     /// fail with `SQLITE_INTERRUPT`, as after a rollback, and drivers then discard the row.
     pub fn report_commit(&self, token: Lsn) -> Result<Lsn> {
+        // A statement that started under the application's trace callback has no end event otherwise.
+        self.tracer.request_end_events();
         self.tracer.record_commit(token);
         let result = self.connection.check_interrupt();
         result.map(|()| token).map_err(|_| create_late_interrupt_error(token).into())

@@ -313,10 +313,14 @@ impl OpenFile {
 
     /// Keeps a pragma from compiling while it could read an uncommitted header. Its run calls no
     /// file method, and has no start event after a change of the trace callback.
-    pub fn check_pragma(&mut self) -> VfsResult<()> {
-        if !self.has_uncommitted_pages()
-            || self.get_tracer().is_some_and(|tracer| tracer.is_suspended())
-        {
+    pub fn check_pragma(&mut self, name: &CStr) -> VfsResult<()> {
+        if let Some(tracer) = self.get_tracer() {
+            if tracer.is_suspended() {
+                return Ok(());
+            }
+            tracer.check_header_pragma(name)?;
+        }
+        if !self.has_uncommitted_pages() {
             return Ok(());
         }
         self.check_earlier_commit()?;
