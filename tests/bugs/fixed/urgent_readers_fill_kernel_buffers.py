@@ -1,6 +1,6 @@
 """Stuck clients with the read-only token must not take a log node past its 500 MB (resources.md).
 
-500 subscribers each read 2 MiB and then stop. Their first byte selects the urgent class.
+900 subscribers each read 2 MiB and then stop. Their first byte selects the urgent class.
 A container's limit counts the send buffers of their sockets. With --control, the subscribers use the standard class.
 """
 
@@ -56,7 +56,7 @@ with Cluster(
     request += port.encode_http2_frame(port.HEADERS, port.END_HEADERS, 1, block)
     request += port.encode_message(1, port.encode_log_fragment(nodes, {5: SUBSCRIBE, 2: first_lsn}))
     clients = []
-    for _ in range(500):
+    for _ in range(900):
         clients.append(client := socket.socket())
         client.settimeout(5)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)

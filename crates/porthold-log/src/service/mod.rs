@@ -171,7 +171,10 @@ impl LogService {
                     replies.account.remove_limit();
                     return serve_searches(shared, (request, payload), requests, replies).await;
                 }
-                LogMethod::ReadCommitIds => serve_commit_ids(shared, after, through, replies).await,
+                LogMethod::ReadCommitIds => {
+                    replies.account.remove_limit();
+                    serve_commit_ids(shared, after, through, replies).await
+                }
                 LogMethod::ExportCommitIds => serve_export(shared, after, through, replies).await,
                 LogMethod::ReadChangedPages => {
                     serve_page_set(shared, after, through, replies).await
