@@ -40,6 +40,6 @@ with Cluster(
     success_count, errors, max_seconds = stop_readers(readers)
     eviction_count = sum(filter(None, count_evictions(nodes).values()))
 support.exit_with_result(
-    not errors and max_seconds < 5,
+    not errors and max_seconds < 5 and eviction_count == 0,
     f"{success_count=} error_count={len(errors)} {max_seconds=} {eviction_count=}",
 )
