@@ -45,6 +45,8 @@ mod replay;
 mod sampling;
 mod snapshot;
 mod source;
+#[cfg(test)]
+mod stalled_hit_tests;
 mod state;
 mod sync;
 mod tuning;

@@ -24,6 +24,8 @@ thread_local! {
     pub(crate) static WEAKENED_SITE: Cell<Option<Site>> = const { Cell::new(None) };
     /// The sites that loom has run.
     pub(crate) static VISITED_SITES: RefCell<BTreeSet<Site>> = RefCell::default();
+    /// Runs before each operation, except its own.
+    pub(crate) static OPERATION_HOOK: Cell<Option<Box<dyn FnMut()>>> = const { Cell::new(None) };
     static LOOM_MEMORY: RefCell<Option<LoomMemory>> = const { RefCell::new(None) };
 }
 
@@ -84,6 +86,10 @@ fn get_variable(memory: &impl Memory) -> Option<Rc<Variable>> {
     // Destructors must not call a model checker whose execution has failed.
     if std::thread::panicking() {
         return None;
+    }
+    if let Some(mut hook) = OPERATION_HOOK.take() {
+        hook();
+        OPERATION_HOOK.set(Some(hook));
     }
     if IS_UNDER_SHUTTLE.get() {
         shuttle::thread::sleep(std::time::Duration::ZERO);

@@ -6,5 +6,5 @@
   could do the same if its thread stalled between its check of the horizon and its copy.
 - **Fix:** Every miss starts under the lock, and fails there if its LSN is of a replaced history. Hits and guards check the horizon after they have the frame.
   `skip_to` also asserts its argument before it changes anything.
-- **Test:** `miss_that_joined_a_fetch_of_a_lost_history_is_not_retried`. The stalled hit has none.
+- **Test:** `miss_that_joined_a_fetch_of_a_lost_history_is_not_retried`, and `stalled_hit_tests.rs`, which replaces the history at each atomic operation of a hit.
 - **Cost:** One more check of the horizon for each batch.

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use porthold_cache::{Cache, CacheConfig, CacheServices, LastWrittenKind, ReadSource};
+use porthold_cache::{Cache, CacheConfig, CacheServices, LastWrittenKind, ReadOptions, ReadSource};
 use porthold_core::{
-    Error, LogIndex, Lsn, PageChanges, PageChangesRequest, PageId, PageRecord, PatchRedo,
+    Error, LogIndex, Lsn, PageChanges, PageChangesRequest, PageId, PageRecord, PatchRedo, Priority,
     RecordSource, Sink, Source,
 };
 use porthold_memory::LogOptions;
 
-use crate::fixture::{Fixture, create_config, wait_until_idle};
+use crate::fixture::{Fixture, create_config, create_options, wait_until_idle};
 
 /// Stops the page service, then changes page 7 and more other pages than the tail holds.
 fn create_lagging_fixture(config: CacheConfig) -> (Fixture, Lsn) {
@@ -85,6 +85,19 @@ async fn refused_log_read_is_sent_again_within_a_budget() {
     }
     let read_count = fixture.get_log_read_count();
     assert!((102..150).contains(&read_count), "read_count={read_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncated_log_node_does_not_make_a_prefetch_too_old() {
+    let config = CacheConfig { readahead: false, ..create_config(64) };
+    let (fixture, write_lsn) = create_lagging_fixture(config);
+    let (gate, snapshot) = (&fixture.log.gates().page_changes.requests, fixture.cache.snapshot());
+    gate.fail_next(Error::TooOld { lsn: Lsn(0), horizon: write_lsn });
+    let options = ReadOptions { priority: Priority::Prefetch, ..create_options() };
+    let result = snapshot.read(PageId(7), 0, &mut [0; 8], options).await;
+    assert!(matches!(result, Err(Error::Overloaded { .. })), "{result:?}");
+    assert_eq!(fixture.get_log_read_count(), 1);
+    assert_eq!(fixture.read_value(7, snapshot.lsn()).await, Ok((2, write_lsn)));
 }
 
 #[tokio::test(start_paused = true)]
