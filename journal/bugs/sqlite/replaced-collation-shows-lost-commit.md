@@ -6,3 +6,6 @@
 - **Fix:** Each script's check compares the collations with a scratch connection's. A script reads pending rows only if it was compiled whole before it took the lock.
 - **Cost:** A script through a node with such a collation, or with over 64 statements, waits for the pending pages that it reads, as a plain transaction does.
 - **Test:** `tests/bugs/fixed/replaced_collation_shows_lost_commit.py`, and `script_shows_lost_commit.py` for the authorizer.
+
+The tester suspected two more callbacks: `sqlite3_autovacuum_pages`, and an application's module named `json_each`. The check through a node noticed neither, and the writer
+queue did not call the first. Both now make a script a plain transaction (`runs_the_autovacuum_callback`, `replaced_json_module_is_not_taken_for_the_built_in_one`).

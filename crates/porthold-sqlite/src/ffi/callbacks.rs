@@ -3,11 +3,11 @@
 //! The fields are located as in `private_state`. See journal/bugs/sqlite/queue-skips-hooks.md.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{c_char, c_void};
+use std::ffi::{CStr, c_char, c_void};
 use std::ptr::null;
 use std::sync::OnceLock;
 
-use rusqlite::ffi::{SQLITE_OK, SQLITE_UTF8};
+use rusqlite::ffi::{SQLITE_ERROR, SQLITE_OK, SQLITE_UTF8};
 
 use super::api::get_api;
 use super::connection::{OwnedConnection, RawConnection};
@@ -15,6 +15,8 @@ use super::hash_table::{HashTable, NamedValue};
 use super::private_state::{TraceLayout, mark_field};
 
 pub(super) const BUILT_IN_COLLATIONS: [&str; 3] = ["BINARY", "NOCASE", "RTRIM"];
+/// The virtual tables that keep no state in their connection.
+pub(super) const JSON_MODULES: [&CStr; 2] = [c"json_each", c"json_tree"];
 
 static LAYOUT: OnceLock<CallbackLayout> = OnceLock::new();
 
@@ -54,13 +56,15 @@ impl NamedValue for Function {
 
 /// The byte offsets of fields in `struct sqlite3`. Those that were not found are `None`.
 pub(super) struct CallbackLayout {
-    /// The callbacks of the commit and rollback hooks.
+    /// The callbacks of the commit and rollback hooks, and of `sqlite3_autovacuum_pages`.
     transaction_hooks: Option<Vec<usize>>,
     /// The callbacks of the update hook, and of the pre-update hook if the library has one.
     row_hooks: Option<Vec<usize>>,
     collations: Option<usize>,
     /// The comparators of each of [`BUILT_IN_COLLATIONS`], unless an automatic extension replaces it.
     built_in_comparators: BTreeMap<&'static str, BTreeSet<(usize, usize)>>,
+    /// The address of the methods of each of [`JSON_MODULES`] that this SQLite has.
+    json_methods: BTreeMap<&'static CStr, usize>,
     /// The table of the functions that are not built in.
     functions: Option<usize>,
 }
@@ -78,9 +82,17 @@ impl CallbackLayout {
     fn locate_fields(&OwnedConnection(scratch): &OwnedConnection) -> rusqlite::Result<Self> {
         let api = get_api();
         let trace = TraceLayout::find().expect("an open file has a layout");
-        let transaction_hooks =
-            [api.commit_hook, api.rollback_hook].map(|set_hook| scratch.locate_hook(set_hook));
-        let mut row_hooks = vec![scratch.locate_hook(api.update_hook)];
+        let update_hook = scratch.locate_hook(api.update_hook);
+        // The autovacuum callback is the last of the three words between the update hook and the parser.
+        let autovacuum_hook = update_hook
+            .map(|offset| offset + 3 * size_of::<usize>())
+            .filter(|offset| offset + size_of::<usize>() == trace.parser);
+        let transaction_hooks = [
+            scratch.locate_hook(api.commit_hook),
+            scratch.locate_hook(api.rollback_hook),
+            autovacuum_hook,
+        ];
+        let mut row_hooks = vec![update_hook];
         // SAFETY: the argument is a C string.
         if unsafe { (api.compileoption_used)(c"ENABLE_PREUPDATE_HOOK".as_ptr()) } != 0 {
             // An extension cannot set this hook. Its callback is the second of the three words
@@ -98,6 +110,7 @@ impl CallbackLayout {
             row_hooks: row_hooks.into_iter().collect(),
             collations,
             built_in_comparators: BTreeMap::new(),
+            json_methods: list_json_methods(scratch)?,
             functions,
         };
         if !layout.can_read_collations(scratch)? {
@@ -165,7 +178,7 @@ impl CallbackLayout {
         Ok(true)
     }
 
-    /// Returns false only if `connection` is known to have no commit, rollback, update or pre-update hook.
+    /// Returns false only if `connection` is known to have no commit, rollback, autovacuum, update or pre-update hook.
     pub fn may_have_hooks(&self, connection: RawConnection) -> bool {
         may_have_callback(connection, self.transaction_hooks.as_deref())
             || may_have_callback(connection, self.row_hooks.as_deref())
@@ -176,6 +189,12 @@ impl CallbackLayout {
         self.built_in_comparators.get(name).is_some_and(|expected| {
             self.list_comparators(connection, name.as_bytes()).as_ref() == Some(expected)
         })
+    }
+
+    /// Returns true only if `connection` is known to have SQLite's own module `name`, of [`JSON_MODULES`].
+    pub fn is_module_built_in(&self, connection: RawConnection, name: &CStr) -> bool {
+        let expected = self.json_methods.get(name);
+        expected.is_some_and(|&expected| find_methods_address(connection, name) == Some(expected))
     }
 
     /// Returns the address and argument of each function of the collation `name`, if they can be read.
@@ -194,6 +213,23 @@ impl CallbackLayout {
     }
 }
 
+fn list_json_methods(scratch: RawConnection) -> rusqlite::Result<BTreeMap<&'static CStr, usize>> {
+    // SQLite may register a module only at its first use, or be built without JSON.
+    if let Err(error) = scratch.query_rows(c"SELECT 1 FROM json_each(1), json_tree(1)", |_| {})
+        && error.sqlite_extended_error_code() != Some(SQLITE_ERROR)
+    {
+        return Err(error);
+    }
+    let find_entry = |name| Some((name, find_methods_address(scratch, name)?));
+    Ok(JSON_MODULES.into_iter().filter_map(find_entry).collect())
+}
+
+fn find_methods_address(connection: RawConnection, module_name: &CStr) -> Option<usize> {
+    let field = TraceLayout::find()?.find_module_methods(connection, module_name)?;
+    // SAFETY: the field is in a module of `connection`, which this thread has.
+    Some(unsafe { *field }.addr())
+}
+
 /// `offsets` are those of a [`CallbackLayout`], or `None` if they were not found.
 fn may_have_callback(connection: RawConnection, offsets: Option<&[usize]>) -> bool {
     // SAFETY: each offset is that of a pointer.
@@ -210,6 +246,7 @@ fn locates_every_field_in_the_linked_sqlite() {
         layout.transaction_hooks.is_some()
             && layout.row_hooks.is_some()
             && layout.built_in_comparators.len() == BUILT_IN_COLLATIONS.len()
+            && layout.json_methods.len() == JSON_MODULES.len()
             && layout.functions.is_some()
     );
 }

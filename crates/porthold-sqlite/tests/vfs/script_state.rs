@@ -1,4 +1,10 @@
 //! A script means what it would on the caller's connection, whatever that connection's state.
+#![expect(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null_mut;
+use std::sync::LazyLock;
 
 use rusqlite::Connection;
 use rusqlite::config::DbConfig;
@@ -453,6 +459,77 @@ fn runs_the_update_hook_and_shares_commits_once_it_is_removed() {
     connection.update_hook(None::<fn(_, &str, &str, i64)>).unwrap();
     assert_eq!(explain_script(&connection, INCREMENT), "group commit");
 }
+
+#[test]
+fn runs_the_autovacuum_callback() {
+    extern "C" fn count_call(count: *mut c_void, _: *const c_char, _: u32, _: u32, _: u32) -> u32 {
+        // SAFETY: the argument is `call_count`.
+        unsafe { &*count.cast::<Cell<u32>>() }.update(|count| count + 1);
+        0
+    }
+    let (primary, call_count) = (Cluster::new().start_primary(), Cell::new(0u32));
+    let connection = primary.connect();
+    connection.execute_batch(&format!("PRAGMA auto_vacuum = FULL; {SCHEMA}")).unwrap();
+    let argument = call_count.as_ptr().cast();
+    // SAFETY: `call_count` outlives the connection.
+    unsafe { sqlite3_autovacuum_pages(connection.handle(), Some(count_call), argument, None) };
+    execute_script(&connection, INCREMENT).unwrap();
+    assert_eq!(call_count.get(), 1);
+}
+
+#[test]
+fn replaced_json_module_is_not_taken_for_the_built_in_one() {
+    let script = "INSERT INTO audit (value) SELECT value FROM json_each('[1]')";
+    let primary = Cluster::new().start_primary();
+    let connection = primary.connect();
+    connection.execute_batch(SCHEMA).unwrap();
+    assert_eq!(explain_script(&connection, script), "group commit");
+    let connection = primary.connect();
+    // SAFETY: the module is static, and no statement that uses it runs.
+    unsafe {
+        sqlite3_create_module_v2(
+            connection.handle(),
+            c"json_each".as_ptr(),
+            &*MODULE,
+            null_mut(),
+            None,
+        )
+    };
+    assert_eq!(explain_script(&connection, script), "own commit: the script uses a virtual table");
+}
+
+/// An eponymous module with the columns that `json_each` needs to compile.
+static MODULE: LazyLock<sqlite3_module> = LazyLock::new(|| {
+    extern "C" fn connect_table(
+        connection: *mut sqlite3,
+        _: *mut c_void,
+        _: c_int,
+        _: *const *const c_char,
+        table: *mut *mut sqlite3_vtab,
+        _: *mut *mut c_char,
+    ) -> c_int {
+        // SAFETY: SQLite passes valid pointers, and zeros are a valid table.
+        unsafe {
+            *table = Box::into_raw(Box::new(std::mem::zeroed()));
+            sqlite3_declare_vtab(connection, c"CREATE TABLE x (value, json HIDDEN)".as_ptr())
+        }
+    }
+    extern "C" fn choose_index(_: *mut sqlite3_vtab, _: *mut sqlite3_index_info) -> c_int {
+        SQLITE_OK
+    }
+    extern "C" fn disconnect_table(table: *mut sqlite3_vtab) -> c_int {
+        // SAFETY: `connect_table` has allocated it.
+        drop(unsafe { Box::from_raw(table) });
+        SQLITE_OK
+    }
+    sqlite3_module {
+        xConnect: Some(connect_table),
+        xBestIndex: Some(choose_index),
+        xDisconnect: Some(disconnect_table),
+        // SAFETY: zeros are a module with no method.
+        ..unsafe { std::mem::zeroed() }
+    }
+});
 
 #[test]
 fn follows_a_collation_that_differs_from_the_built_in_one_on_one_string() {

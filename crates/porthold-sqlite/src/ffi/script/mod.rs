@@ -113,7 +113,9 @@ fn verify_script(
     script: &CStr,
 ) -> Result<Result<Program, Mismatch>> {
     if CallbackLayout::get()?.may_have_hooks(call.connection) {
-        return Ok(Err(Mismatch("the connection has a commit, rollback or update hook".into())));
+        return Ok(Err(Mismatch(
+            "the connection has a commit, rollback, autovacuum or update hook".into(),
+        )));
     }
     let program = match Program::compile(call.connection, script)? {
         Ok(program) => program,

@@ -10,7 +10,7 @@ use std::ffi::CStr;
 use rusqlite::ErrorCode;
 use rusqlite::ffi::SQLITE_ERROR;
 
-use crate::ffi::callbacks::{BUILT_IN_COLLATIONS, CallbackLayout};
+use crate::ffi::callbacks::{BUILT_IN_COLLATIONS, CallbackLayout, JSON_MODULES};
 use crate::ffi::connection::{RawConnection, create_sql_error};
 use crate::ffi::keyword::split_keyword;
 use crate::ffi::report::add_vfs_reason;
@@ -186,10 +186,13 @@ fn normalize_virtual_tables(
     let has_address = |instruction: &Instruction| {
         instruction.opcode.starts_with('V') && instruction.p4.starts_with("vtab:")
     };
-    for name in ["json_each", "json_tree"] {
+    for module_name in JSON_MODULES {
         if !instructions.iter().any(has_address) {
             return Ok(());
+        } else if !CallbackLayout::get()?.is_module_built_in(connection, module_name) {
+            continue;
         }
+        let name = module_name.to_str().expect("the name is ASCII");
         let sql = format!("SELECT * FROM {name}(1)");
         let address = connection.list_instructions(sql.as_bytes())?.0.into_iter().find(has_address);
         for instruction in instructions.iter_mut().filter(|instruction| has_address(instruction)) {
