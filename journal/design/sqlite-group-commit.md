@@ -25,6 +25,13 @@ One-row updates a second, from 16 Python processes through the primary's node, o
 | Plain transactions, uniform over 20,000 rows | 3,174 | 3,004 |
 | Scripts, one row | 3,049 | 3,105 |
 
+`benchmark commits --accounts 200000` afterwards, in commits a second, on 4 cores at a load average of 20 to 34. In one run on 32 idle cores, 0.5.0 had 4,875 for `cached`,
+3,719 for `replica`, 188 for `cold` and 2,244 for `local`.
+
+| `cached` | `execute` | `queue` | `replica` | `cold` | `cold-execute` | `local` |
+|---|---|---|---|---|---|---|
+| 617, 569, 602 | 2,061, 1,819, 2,077 | 1,789, 1,567, 2,028 | 537, 480, 578 | 174, 168, 170 | 1,248, 1,180, 1,054 | 1,884, 1,588, 1,526 |
+
 ## What waited
 
 The lock passes on once a commit is sequenced. The next holder reads the snapshot under the pending records, and `pending_results.rs` makes
