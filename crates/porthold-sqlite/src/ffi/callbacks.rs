@@ -184,11 +184,10 @@ impl CallbackLayout {
             || may_have_callback(connection, self.row_hooks.as_deref())
     }
 
-    /// Returns true only if the collation `name` of `connection` is known to be SQLite's own.
-    pub fn is_collation_built_in(&self, connection: RawConnection, name: &str) -> bool {
-        self.built_in_comparators.get(name).is_some_and(|expected| {
-            self.list_comparators(connection, name.as_bytes()).as_ref() == Some(expected)
-        })
+    /// Returns whether the collation `name` of `connection` is SQLite's own, if it can be read.
+    pub fn is_collation_built_in(&self, connection: RawConnection, name: &str) -> Option<bool> {
+        let comparators = self.list_comparators(connection, name.as_bytes())?;
+        Some(self.built_in_comparators.get(name) == Some(&comparators))
     }
 
     /// Returns true only if `connection` is known to have SQLite's own module `name`, of [`JSON_MODULES`].

@@ -242,10 +242,12 @@ fn check_collations(
         if !BUILT_IN_COLLATIONS.contains(&name.as_str()) {
             return Err(Failure::Mismatch(format!("the collation {name} is not built in")));
         }
-        if !CallbackLayout::get()?.is_collation_built_in(connection, &name) {
-            let reason = format!("the connection may have replaced the built-in collation {name}");
-            return Err(Failure::Mismatch(reason));
-        }
+        let reason = match CallbackLayout::get()?.is_collation_built_in(connection, &name) {
+            Some(true) => continue,
+            Some(false) => "the connection has replaced a built-in collation".into(),
+            None => format!("this SQLite does not show whether the collation {name} is replaced"),
+        };
+        return Err(Failure::Mismatch(reason));
     }
     Ok(())
 }
