@@ -99,6 +99,11 @@ impl Transaction {
         self.began_with_savepoint.get() && self.find_savepoint(name) == Some(0)
     }
 
+    /// Returns false if that is unknown.
+    fn is_inner_savepoint(&self, name: &[u8]) -> bool {
+        self.began_with_begin.get() || self.find_savepoint(name).is_some() && !self.began_with(name)
+    }
+
     /// Records a statement that has succeeded, and has left the transaction open.
     fn record_statement(&self, statement: ControlStatement) {
         match statement {
@@ -293,7 +298,9 @@ impl Tracer {
             && match &control {
                 Some(ControlStatement::Commit) => true,
                 // SQLite leaves an empty transaction open, in which a retry would succeed.
-                Some(ControlStatement::Release(_)) => !is_autocommit,
+                Some(ControlStatement::Release(name)) => {
+                    !is_autocommit && !transaction.is_inner_savepoint(name)
+                }
                 _ => false,
             };
         // `SQLITE_NOMEM` is the code of the statement for which an implicit transaction was begun.
@@ -307,6 +314,13 @@ impl Tracer {
         } else {
             if let (Some(control), SQLITE_OK) = (control, code) {
                 transaction.record_statement(control);
+            }
+            // A full-text table writes its pending terms even under a savepoint or a query, at whose
+            // interrupt SQLite does not roll back. The table then drops them.
+            if code == SQLITE_INTERRUPT && self.layout.count_transaction_tables(self.connection) > 1
+            {
+                transaction.record_failure(&describe_code(code));
+                self.expire_header_pragmas();
             }
             transaction.is_open.set(true);
             transaction.has_failed_commit.set(false);

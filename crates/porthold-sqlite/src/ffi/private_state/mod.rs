@@ -193,6 +193,11 @@ impl TraceLayout {
         state.transaction_count > 0 && state.transactions.is_null()
     }
 
+    /// Returns how many virtual tables the transaction has written, with the savepoint observer.
+    pub fn count_transaction_tables(&self, connection: RawConnection) -> usize {
+        self.get_virtual_table_state(connection).transaction_count as usize
+    }
+
     /// Returns the fields that hold the number and the array of the transaction's virtual tables.
     pub fn get_transaction_fields(
         &self,
