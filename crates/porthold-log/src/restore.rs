@@ -17,7 +17,9 @@ use porthold_protocol::wire::{
 
 use crate::commit_ids::remove_outcomes_after;
 use crate::consensus::View;
-use crate::storage::{Directory, EntryTable, ManifestFile, load_storage, read_manifest};
+use crate::storage::{
+    Directory, EntryTable, ManifestFile, Position, load_storage, raise_synced_marker, read_manifest,
+};
 
 /// A mark raises the term by this much, so that no disk of the abandoned history has a newer log.
 pub(crate) const TERM_INCREMENT: u64 = 1 << 32;
@@ -117,6 +119,8 @@ impl RestoredDisk {
         if let Some(snapshot) = &mut self.manifest.snapshot {
             remove_outcomes_after(&self.directory, snapshot, self.end_lsn)?;
         }
+        // Otherwise a later copy of this disk would look unfinished.
+        raise_synced_marker(&self.directory, Position(self.manifest.synced_position))?;
         ManifestFile::new(self.directory, self.manifest).update(|manifest| {
             let (id, tail) = (rand::random(), Some(self.tail));
             manifest.restore_mark = Some(LogRestoreMark { id, above_lsn, is_randomized, tail });

@@ -36,7 +36,7 @@ pub(crate) use self::manifest::{
 pub(crate) use self::read::{MIN_SHARED_BYTES, ReadPlan, join_payloads};
 pub(crate) use self::restart_record::RestartRecord;
 pub(crate) use self::segment_files::start_segment_threads;
-pub(crate) use self::synced_marker::start_marker_thread;
+pub(crate) use self::synced_marker::{raise_synced_marker, start_marker_thread};
 pub(crate) use self::writer::{DiskWriter, WriteRequest};
 
 /// Lock order: `manifest`, then `table`. No I/O is done under `table`.

@@ -59,6 +59,14 @@ pub(super) fn read_synced_marker(directory: &Directory) -> Result<Option<Positio
     }
 }
 
+/// Raises the marker of a stopped node to `position`, if it has one that is lower.
+pub(crate) fn raise_synced_marker(directory: &Directory, position: Position) -> Result<()> {
+    if read_synced_marker(directory)?.is_some_and(|marker| marker < position) {
+        SyncedMarker::create(directory, position)?;
+    }
+    Ok(())
+}
+
 pub(super) struct SyncedMarker<'a> {
     directory: &'a Directory,
     file: File,

@@ -134,6 +134,28 @@ async fn restore_without_an_incarnation_waits_until_it_is_converted() {
 }
 
 #[tokio::test]
+async fn marked_disks_whose_markers_were_old_start_after_another_copy() {
+    let mut cluster = TestCluster::start().await;
+    let mut commits = write_commits(&cluster, 1).await;
+    save_disks_at(&mut cluster, commits[0].1).await;
+    let paths =
+        Vec::from_iter((0..NODE_COUNT).map(|it| cluster.locate_directory(it).join("synced")));
+    let old_markers = Vec::from_iter(paths.iter().map(|path| std::fs::read(path).unwrap()));
+    cluster.start_all().await;
+    commits.extend(write_commits(&cluster, 1).await);
+    save_disks_at(&mut cluster, commits[1].1).await;
+
+    create_incarnation(&mut cluster);
+    for index in 0..NODE_COUNT {
+        std::fs::write(&paths[index], &old_markers[index]).unwrap();
+        mark_disk(&cluster, index, 1 << 40);
+        cluster.restore_disk(index, &cluster.save_disk(index));
+    }
+    cluster.start_all().await;
+    check_reads(&cluster.connect("reader"), &commits).await;
+}
+
+#[tokio::test]
 async fn refuses_a_released_client_whose_file_has_no_incarnation() {
     let cluster =
         TestCluster::start_with(|it| it.config.incarnation = Some(Incarnation::default())).await;
