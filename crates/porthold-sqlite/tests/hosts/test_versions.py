@@ -94,7 +94,7 @@ class VersionTest(unittest.TestCase):
 
     def test_script_has_its_own_commit_if_collations_cannot_be_read(self):
         output = self.run_script("collation_layout", COLLATION_SCRIPT)
-        self.assertRegex(output, "^own commit: .* may have replaced the built-in collation BINARY\n1$")
+        self.assertRegex(output, "^own commit: this SQLite does not show .*\n1$")
 
     def test_open_is_refused_if_modules_cannot_be_read(self):
         self.assertIn("unknown layout", self.run_script("module_layout", "connect()"))
