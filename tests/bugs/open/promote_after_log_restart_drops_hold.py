@@ -13,7 +13,7 @@ import threading
 import time
 import uuid
 
-from cluster import Cluster, ReplyError, wait_until
+from cluster import Cluster, ReplyError
 
 replica_count = 6 if "--control" in sys.argv else 7
 RENEWAL_INTERVAL_S = 6
