@@ -22,7 +22,7 @@ import service_port_support as port
 import support
 from cluster import PAGE_SIZE, Cluster, encode_command, wait_until
 
-CONNECTION_COUNT = 150
+CONNECTION_COUNT, MIXED_CONNECTION_COUNT = 150, 4000
 REQUEST_BYTES = 200_000
 CACHE_MIB, LOG_MEMORY_MIB = 16, 96
 NODE_BYTES = (CACHE_MIB + LOG_MEMORY_MIB + 128 << 20) + 210_000_000
@@ -112,7 +112,7 @@ def send_unread_requests(nodes, token, requests, connection_count, counts):
         assert has_commits is not None, "a committer has stopped"
 
 
-def check_cluster(commands, mixed_connection_count, *options):
+def check_cluster(commands, *options):
     """Returns the counts of failures and successes of each committer."""
     settings = ["--cache-size", f"{CACHE_MIB}MiB", "--set", f"log_memory={LOG_MEMORY_MIB}MiB"]
     with Cluster("--replicas", 1, "--shards", 1, "--secure", *settings, *options).create() as nodes:
@@ -128,7 +128,7 @@ def check_cluster(commands, mixed_connection_count, *options):
             for command in commands:
                 send_unread_requests(nodes, token, encode_requests(command), CONNECTION_COUNT, counts)
             for requests in (mixed_requests, [b"x\n" * (REQUEST_BYTES // 2)]):
-                send_unread_requests(nodes, token, requests, mixed_connection_count, counts)
+                send_unread_requests(nodes, token, requests, MIXED_CONNECTION_COUNT, counts)
             # A compute reserves more address space than it uses, so its resident peak stands for a hard limit.
             peak_mib = {name: nodes.get_memory_mib(name)["VmHWM"] for name in nodes.computes}
             max_mib = NODE_BYTES + PORT_BYTES[bool(token)] >> 20
@@ -146,6 +146,6 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_N
 multiprocessing.set_start_method("fork")
 uncovered_names = list_command_names() ^ {command[0] for command in COMMANDS} ^ {"x"}
 assert not uncovered_names, f"{uncovered_names=}"
-results = check_cluster(COMMANDS, 4000, "--no-tls") + check_cluster([], 1500)
+results = check_cluster(COMMANDS, "--no-tls") + check_cluster([])
 has_passed = all(success_count >= 99 * failure_count for failure_count, success_count in results)
 support.exit_with_result(has_passed, f"failures and successes of each committer: {results}")
