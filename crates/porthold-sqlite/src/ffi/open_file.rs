@@ -26,6 +26,7 @@ use crate::Database;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::BLOCK_BYTES;
 use crate::options::UriOptions;
+use crate::prefetch::FileFormat;
 use crate::session::Session;
 use crate::snapshot_holder::SnapshotSlot;
 
@@ -36,6 +37,12 @@ const VERSION_FIELDS: (u64, usize) = (24, 16);
 const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
 /// SQLite allocates no more than this, so it cannot serialize a larger file.
 const MAX_ALLOCATION_BYTES: u64 = i32::MAX as u64;
+
+/// Returns whether `bytes`, from offset 0, has the page size that its header states. Otherwise SQLite
+/// takes no page count from it: it unlocks the file, and reads page 1 again.
+fn is_whole_header_page(bytes: &[u8]) -> bool {
+    FileFormat::parse(bytes).is_some_and(|format| format.page_size == bytes.len() as u64)
+}
 
 /// The fields are dropped in order, and the first two borrow from `database`.
 pub(super) struct OpenFile {
@@ -54,7 +61,9 @@ pub(super) struct OpenFile {
     /// Only reported back to `PRAGMA mmap_size`: a page at any offset can be fetched.
     pub mmap_size: i64,
     must_invalidate_page_cache: bool,
-    /// Whether SQLite is known to have read a positive page count from the header.
+    /// Whether SQLite's b-tree has read or committed page 1, and so has a positive page count.
+    has_loaded_header: bool,
+    /// Whether it had done so before the current request to begin a transaction.
     has_page_count: bool,
     /// The result of the current write transaction's commit checks, once they have run.
     is_commit_allowed: Option<bool>,
@@ -122,6 +131,7 @@ impl OpenFile {
             connection: std::ptr::null(),
             mmap_size: 0,
             must_invalidate_page_cache: false,
+            has_loaded_header: false,
             has_page_count: false,
             is_commit_allowed: None,
             is_running_incremental_vacuum: false,
@@ -410,7 +420,8 @@ impl OpenFile {
     /// SQLite decides whether the file is empty from the page count of its previous transaction, which
     /// is 0 at first. A `ROLLBACK TO` the savepoint that began the transaction then drops every table.
     pub fn take_restart_request(&mut self) -> bool {
-        if self.has_page_count || self.session.get_file_size() == 0 {
+        // `PRAGMA journal_mode` asks for the lock with no read of page 1.
+        if self.has_page_count || !self.has_loaded_header {
             return false;
         }
         self.has_page_count = true;
@@ -486,6 +497,7 @@ impl OpenFile {
         self.has_inherited_lock &= keeps_snapshot;
         self.has_foreign_rtree &= keeps_snapshot;
         if !keeps_snapshot {
+            self.has_page_count = self.has_loaded_header;
             // With no `xFetch`, such a write may have changed SQLite's own cached pages.
             self.must_invalidate_page_cache |= !self.rolled_back_writes.is_empty();
             self.rolled_back_writes.clear();
@@ -518,7 +530,9 @@ impl OpenFile {
             output.copy_from_slice(&UNMATCHED_VERSION);
             return Ok(true);
         }
-        self.session.read_durable_bytes(offset, output)
+        let is_complete = self.session.read_durable_bytes(offset, output)?;
+        self.has_loaded_header |= offset == 0 && is_complete && is_whole_header_page(output);
+        Ok(is_complete)
     }
 
     /// Returns cached bytes, which stay valid until [`Self::unpin_page`].
@@ -573,6 +587,7 @@ impl OpenFile {
         }
         self.record_early_results();
         self.session.commit_changes()?;
+        self.has_loaded_header |= self.session.get_file_size() > 0;
         if self.session.pipeline.is_none()
             && let Some(tracer) = self.get_tracer()
         {

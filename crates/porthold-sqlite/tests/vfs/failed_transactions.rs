@@ -81,6 +81,23 @@ fn rollback_to_the_first_savepoint_keeps_the_tables() {
     }
 }
 
+/// SQLite unlocks the file and reads page 1 again, within one request to begin a transaction.
+#[test]
+fn rollback_to_the_first_savepoint_keeps_tables_of_another_page_size() {
+    for page_size in [512, 65_536] {
+        let primary = Cluster::new().start_node("bank", LARGE_CACHE_BYTES, |_| {}).promote();
+        let early_reader = primary.connect();
+        assert_eq!(query_value::<i64>(&early_reader, "SELECT count(*) FROM sqlite_schema"), 0);
+        let sql = format!("PRAGMA page_size={page_size}; CREATE TABLE t AS SELECT zeroblob(9000)");
+        primary.connect().execute_batch(&sql).unwrap();
+        early_reader
+            .execute_batch("SAVEPOINT a; PRAGMA user_version=3; ROLLBACK TO a; RELEASE a")
+            .unwrap();
+        assert_eq!(query_value::<i64>(&primary.connect(), "PRAGMA page_size"), page_size);
+        assert_eq!(query_value::<i64>(&primary.connect(), "SELECT count(*) FROM t"), 1);
+    }
+}
+
 #[test]
 fn failed_transaction_lasts_until_the_application_ends_it() {
     for replaces_trace in [false, true] {

@@ -89,7 +89,8 @@ class SessionConnection(Connection):
     def _run_call(self, statement: Statement, function: Callable[..., Any], *arguments: Any) -> Any:
         run_call = functools.partial(super()._run_call, statement, function, *arguments)
         database = self.database
-        if database is None or statement.kind is Kind.WAIT:
+        # A session waits on the wrapper's own connection. `get_new_connection` can return others.
+        if database is None or database.connection is not self or statement.kind is Kind.WAIT:
             return run_call()
         if not self.in_transaction:
             if statement.kind in (Kind.COMMIT, Kind.ROLLBACK):
