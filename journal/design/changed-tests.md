@@ -503,3 +503,21 @@ The commits are `703dcf31`, `ed7eedc0`, `985f3016`, `dcd6ccb0`, `183ccd3d`, `66f
 | `commands/rotation.rs` requires a step to remove a temporary file | Stricter. The test keeps the file's handle, so only the command can have removed it |
 | `disk/reader.rs` requires that a reader with io_uring off has no ring | Stricter. It cannot fail where io_uring is unavailable |
 | `rolling_upgrade.py` makes one node fail in `finalize` | Stricter. It requires a failure with "do not roll back", and every earlier check remains. The successful `finalize` is now a retry, so this script no longer covers a first attempt that succeeds |
+
+## Changes for 0.6.0
+
+Reviewers who had written none of these changes compared each with its earlier form.
+
+| Test | Verdict | Result |
+|---|---|---|
+| `rebuild_exceeds_documented_disk`, whose set-up waited for two collection cycles to coincide | As strict. It passed 10 of 10 runs beside other load | Replaced |
+| Four scripts that could pass beside their bug | Stricter | Kept |
+| An open script that may miss its trigger accepted any `AssertionError` | Weaker | Only its own assertions count, six deterministic scripts lost the exemption, and a miss is reported as skipped |
+| The `old_*copy*` scripts convert their cluster first | Weaker: no test had a 0.5.0 caller without an incarnation, which hid a regression | The log refuses that caller, with a test |
+| `suspended_machine_reads_stale` was overwritten | Weaker | The old script is back as `suspended_embedded_compute_reads_stale` |
+| The TLS flood of `unread_replies_exhaust_compute_memory` fell to 1,500 connections | Weaker | 4,000 again |
+| Both floods compare peak resident memory with the manual's rule | They miss the kernel's buffers | Open: no test uses a memory cgroup |
+| `slow_leader_disk_stalls_commits` and `bulk_load_stops_horizon` are manual | The first has only a unit test of its timer in CI, and the second never checks its pin's delay | Open |
+
+The fixes together cost the main job nothing measurable. In three alternating runs of `porthold bench --set interface=client` on 24 cores, beside a build, a query took
+110, 113 and 113 us of the replica's CPU with 0.5.0, and 108, 117 and 106 us with `5eccf6a5`. Commit p99 was 7.4, 13.3 and 7.3 ms, against 33.4, 10.6 and 7.0.
