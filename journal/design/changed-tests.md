@@ -512,7 +512,7 @@ Reviewers who had written none of these changes compared each with its earlier f
 |---|---|---|
 | `rebuild_exceeds_documented_disk`, whose set-up waited for two collection cycles to coincide | As strict. It passed 10 of 10 runs beside other load | Replaced |
 | Four scripts that could pass beside their bug | Stricter | Kept |
-| An open script that may miss its trigger accepted any `AssertionError` | Weaker | Only its own assertions count, six deterministic scripts lost the exemption, and a miss is reported as skipped |
+| An open script that may miss its trigger accepted any `AssertionError` | Weaker | Only its own assertions count, two deterministic scripts lost the exemption, and a miss is reported as skipped |
 | The `old_*copy*` scripts convert their cluster first | Weaker: no test had a 0.5.0 caller without an incarnation, which hid a regression | The log refuses that caller, with a test |
 | `suspended_machine_reads_stale` was overwritten | Weaker | The old script is back as `suspended_embedded_compute_reads_stale` |
 | The TLS flood of `unread_replies_exhaust_compute_memory` fell to 1,500 connections | Weaker | 4,000 again |

@@ -294,15 +294,11 @@ impl Tracer {
             needs_text.then(|| ControlStatement::parse_statement(statement)).flatten()
         };
         transaction.follows_error.update(|follows_error| follows_error || code != SQLITE_OK);
+        // If its commit fails, SQLite leaves an empty transaction open, in which a retry would succeed.
+        let is_unfinished_release = !is_autocommit
+            && matches!(&control, Some(ControlStatement::Release(name)) if !transaction.is_inner_savepoint(name));
         let has_failed_commit = [SQLITE_PERM, SQLITE_IOERR, SQLITE_FULL].contains(&code)
-            && match &control {
-                Some(ControlStatement::Commit) => true,
-                // SQLite leaves an empty transaction open, in which a retry would succeed.
-                Some(ControlStatement::Release(name)) => {
-                    !is_autocommit && !transaction.is_inner_savepoint(name)
-                }
-                _ => false,
-            };
+            && (control == Some(ControlStatement::Commit) || is_unfinished_release);
         // `SQLITE_NOMEM` is the code of the statement for which an implicit transaction was begun.
         let has_reported_failure =
             transaction.is_implicit.get() && ![SQLITE_OK, SQLITE_NOMEM].contains(&code);
@@ -317,8 +313,9 @@ impl Tracer {
             }
             // A full-text table writes its pending terms even under a savepoint or a query, at whose
             // interrupt SQLite does not roll back. The table then drops them.
-            if code == SQLITE_INTERRUPT && self.layout.count_transaction_tables(self.connection) > 1
-            {
+            let may_have_lost_terms = code == SQLITE_INTERRUPT
+                && self.layout.count_transaction_tables(self.connection) > 1;
+            if may_have_lost_terms || (is_unfinished_release && ROLLBACK_CODES.contains(&code)) {
                 transaction.record_failure(&describe_code(code));
                 self.expire_header_pragmas();
             }
