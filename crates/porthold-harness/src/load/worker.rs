@@ -1,9 +1,13 @@
 //! A load thread's event loop: the schedule, the timers and the connections' tasks.
+//!
+//! A connection's errors are `io::Error`s. With `RUST_BACKTRACE=1`, each `anyhow::Error` captures a
+//! backtrace under a global lock, which stalls the thread when thousands of connections close.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::future::poll_fn;
+use std::io;
 use std::iter::Peekable;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -11,7 +15,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use porthold_client::resp;
 use porthold_net::{Stream, Timer};
 use porthold_protocol::resp::{Reply, parse_reply};
@@ -95,7 +98,7 @@ pub(super) fn run_worker(
     state: Arc<LoadState>,
     plan: ThreadPlan,
     (query_recorder, commit_recorder): (Recorder<QueryRecord>, Recorder<CommitRecord>),
-) -> Result<()> {
+) -> anyhow::Result<()> {
     plan.cpu.map_or(Ok(()), |cpu| porthold_core::set_thread_cpus(&[cpu]))?;
     // In a `LocalSet`, the library's task would run again before the queries that it has woken.
     let runtime = Builder::new_current_thread().enable_all().build_local(LocalOptions::default())?;
@@ -170,7 +173,7 @@ async fn run_connection(worker: Rc<RefCell<Worker>>, index: usize, permits: Rc<[
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         worker.borrow_mut().pool.attach_socket(index, stream, waker);
         let mut partial_reply = Vec::new();
-        let _: Result<()> = poll_fn(|context| {
+        let _: io::Result<()> = poll_fn(|context| {
             READ_BUFFER.with_borrow_mut(|buffer| {
                 worker.borrow_mut().poll_replies(index, context, buffer, &mut partial_reply)
             })
@@ -181,16 +184,18 @@ async fn run_connection(worker: Rc<RefCell<Worker>>, index: usize, permits: Rc<[
 }
 
 /// Connects and waits for `PONG`, since the kernel also accepts connections for a paused process.
-async fn open_stream(state: &LoadState, compute_index: usize) -> Result<Stream> {
-    let mut stream =
-        resp::connect(&state.computes[compute_index].address, &state.credentials).await?;
+async fn open_stream(state: &LoadState, compute_index: usize) -> io::Result<Stream> {
+    let address = &state.computes[compute_index].address;
+    let mut stream = resp::connect(address, &state.credentials).await.map_err(io::Error::other)?;
     stream.write_all(b"*1\r\n$4\r\nPING\r\n").await?;
     stream.flush().await?;
     let mut line = String::new();
     BufReader::with_capacity(64, &mut stream).read_line(&mut line).await?;
     // An isolated node gets load too, because its answers must be checked.
     let is_isolated = line.starts_with("-LOADING the node is isolated");
-    ensure!(line == "+PONG\r\n" || is_isolated, "unexpected reply {line:?} to PING");
+    if line != "+PONG\r\n" && !is_isolated {
+        return Err(io::Error::other(format!("unexpected reply {line:?} to PING")));
+    }
     Ok(stream)
 }
 
@@ -286,7 +291,7 @@ impl Worker {
         context: &mut Context<'_>,
         buffer: &mut [u8],
         partial_reply: &mut Vec<u8>,
-    ) -> Poll<Result<()>> {
+    ) -> Poll<io::Result<()>> {
         loop {
             let mut buffer = ReadBuf::new(buffer);
             ready!(self.pool.poll_input(index, context, &mut buffer))?;
@@ -302,17 +307,24 @@ impl Worker {
     }
 
     /// Handles the complete replies at the start of `input` and returns their length.
-    fn handle_replies(&mut self, index: usize, input: &[u8]) -> Result<usize> {
+    fn handle_replies(&mut self, index: usize, input: &[u8]) -> io::Result<usize> {
         let compute_index = self.pool.get_compute_index(index);
         let mut consumed = 0;
-        while let Some((reply, length)) = parse_reply(&input[consumed..])? {
+        while let Some((reply, length)) =
+            parse_reply(&input[consumed..]).map_err(io::Error::other)?
+        {
             consumed += length;
             self.handle_reply(index, compute_index, reply)?;
         }
         Ok(consumed)
     }
 
-    fn handle_reply(&mut self, index: usize, compute_index: usize, reply: Reply<'_>) -> Result<()> {
+    fn handle_reply(
+        &mut self,
+        index: usize,
+        compute_index: usize,
+        reply: Reply<'_>,
+    ) -> io::Result<()> {
         let now_us = self.state.clock.get_real_us();
         match self.pool.pop_pending(index, now_us) {
             Some(OperationKey::Query(key)) => {
@@ -321,7 +333,7 @@ impl Worker {
             Some(OperationKey::Commit(key)) => {
                 self.handle_commit_reply(key, compute_index, reply, now_us);
             }
-            None => anyhow::bail!("a reply arrived with no command pending"),
+            None => return Err(io::Error::other("a reply arrived with no command pending")),
         }
         Ok(())
     }
