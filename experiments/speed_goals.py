@@ -29,6 +29,10 @@ CASES = {
     "client": (BUILT_IN / "payments.toml", ["interface=client", "queries_per_second=250000"]),
     "client-lag": (BUILT_IN / "payments-lag.toml", ["interface=client", "queries_per_second=225000"]),
     "shared-memory": (BUILT_IN / "payments-shared-memory.toml", ["queries_per_second=450000"]),
+    "shared-memory-lag": (
+        BUILT_IN / "payments-lag.toml",
+        ["interface=shared-memory", "reader_processes=4", "queries_per_second=405000"],
+    ),
 }
 TRACE_COMMANDS = {
     "steps": ["workload_trace.sh", "scattered-steps"],
