@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::join_all;
+use futures::future::join;
 use porthold_client::LogClient;
 use porthold_core::{Error, LogIndex, LogService, Lsn, PageChangesRequest, PageId, Priority};
 use porthold_net::Transport;
@@ -14,7 +14,6 @@ use porthold_protocol::log_codec::split_packets;
 use porthold_protocol::wire::log_client::LogClient as LogStub;
 use porthold_protocol::wire::{LogMethod, LogRequest};
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::{CLIENT, TestCluster, create_deadline, wait_until};
 use crate::history::{History, create_patch};
@@ -138,12 +137,8 @@ async fn read_only_client_neither_reports_a_lag_to_the_writer_nor_reads_commit_i
     assert!(matches!(outcome, Err(Error::Unauthorized(_))), "{outcome:?}");
 }
 
-/// Subscribes on node `index`, and reports every 20 ms that nothing has arrived, until the task is dropped.
-async fn start_starving_subscriber(
-    cluster: &TestCluster,
-    index: usize,
-    transport: &Transport,
-) -> AbortOnDropHandle<()> {
+/// Subscribes on node `index`, and reports every 20 ms that nothing has arrived, until the stream ends.
+async fn report_starvation(cluster: &TestCluster, index: usize, transport: &Transport) {
     let config = cluster.create_config(CLIENT);
     let (method, incarnation) = (LogMethod::Subscribe.into(), config.incarnation.map(|it| it.0));
     let (sender, receiver) = tokio::sync::mpsc::channel(1);
@@ -154,37 +149,82 @@ async fn start_starving_subscriber(
     let mut replies =
         stub.call(split_packets(config.database, receiver)).await.unwrap().into_inner();
     replies.message().await.unwrap().unwrap();
-    AbortOnDropHandle::new(tokio::spawn(async move {
-        let _replies = replies;
+    let report = LogRequest { is_waiting: true, ..Default::default() };
+    let send_reports = async {
         loop {
-            let report = LogRequest { is_waiting: true, ..Default::default() };
-            sender.send((report, Bytes::new())).await.unwrap();
+            sender.send((report.clone(), Bytes::new())).await.ok();
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-    }))
+    };
+    tokio::select! {
+        () = send_reports => {}
+        Err(status) = replies.try_for_each(async |_| Ok(())) => {
+            // A leader says that after 300 ms without a message from a follower.
+            assert!(status.message().contains("is behind the leader"), "{status}");
+        }
+    }
+}
+
+/// Runs `future` beside two starving subscribers of node `index`. As clients do, they subscribe again
+/// if the node sends them away.
+async fn run_with_starving_subscribers(
+    cluster: &TestCluster,
+    index: usize,
+    transport: Transport,
+    future: impl Future<Output = ()>,
+) {
+    let run_subscriber = async || {
+        loop {
+            report_starvation(cluster, index, &transport).await;
+        }
+    };
+    tokio::select! {
+        () = future => {}
+        _ = join(run_subscriber(), run_subscriber()) => {}
+    }
+}
+
+/// Waits until the leader has measured a round trip of under `limit` to each follower.
+async fn wait_for_round_trips(cluster: &TestCluster, limit: Duration) {
+    let [leader, followers @ ..] = cluster.list_roles().await;
+    let (log, deadline) = (cluster.connect_to_node(leader), create_deadline());
+    for follower in followers {
+        // Each status then needs the other follower's response to a new heartbeat.
+        cluster.cut_link(leader, follower);
+        let mut round_trip = limit;
+        while round_trip >= limit {
+            let started_at = Instant::now();
+            log.read_status(deadline).await.unwrap();
+            round_trip = started_at.elapsed();
+        }
+        cluster.heal_links();
+    }
 }
 
 #[tokio::test]
 async fn only_subscribers_with_the_read_write_token_start_flow_control() {
+    const DELAY_MS: u64 = 100;
     let cluster = TestCluster::start_with_stable_leader().await;
     let mut history = History::open(&cluster.connect("primary")).await;
     history.write_commits(10).await;
     let leader = cluster.find_leader().await;
-    let start_subscribers = async |transport: Transport| {
-        join_all([(); 2].map(|()| start_starving_subscriber(&cluster, leader, &transport))).await
-    };
     let is_limited = || cluster.get_metric(leader, "log_max_bytes_per_second") > 0;
-    let _readers = start_subscribers(Transport::default().clone_as_read_only()).await;
-    // The leader takes the longer round trips of its heartbeats for a queue on its link.
+    // The leader takes round trips above the shortest so far for a queue on its link.
+    wait_for_round_trips(&cluster, Duration::from_millis(DELAY_MS)).await;
     for delay_ms in &cluster.peer_link.node_delay_ms {
-        delay_ms.store(100, Ordering::Relaxed);
+        delay_ms.store(DELAY_MS, Ordering::Relaxed);
     }
-    // Over twice the time after which subscribers starve.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(!is_limited());
+    let check_limit = async {
+        wait_until("both subscribe", || cluster.get_metric(leader, "log_subscribers") == 2).await;
+        // Over twice the time after which subscribers starve.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert!(!is_limited());
 
-    let _subscribers = start_subscribers(Transport::default()).await;
-    wait_until("flow control limits the log", is_limited).await;
+        let limit = wait_until("flow control limits the log", is_limited);
+        run_with_starving_subscribers(&cluster, leader, Transport::default(), limit).await;
+    };
+    let transport = Transport::default().clone_as_read_only();
+    run_with_starving_subscribers(&cluster, leader, transport, check_limit).await;
 }
 
 #[tokio::test]
