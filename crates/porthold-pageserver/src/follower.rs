@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use porthold_core::{Error, Lsn, Result, Shard, ShardBatch};
+use porthold_server::run_in_time_slices;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
@@ -54,7 +55,8 @@ impl Follower {
         std::thread::spawn(move || {
             porthold_core::unpin_thread();
             while let Some((batch, limit_lsn, outcome)) = jobs.blocking_recv() {
-                outcome.send(ingested_store.apply_batch(&batch, limit_lsn)).ok();
+                let applied = run_in_time_slices(|| ingested_store.apply_batch(&batch, limit_lsn));
+                outcome.send(applied).ok();
             }
         });
         Self {

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use porthold_core::{Error, LogPosition, Lsn, Result};
 use porthold_server::remove_file_gradually;
 
-use super::merge::{RunSummary, choose_merge, estimate_discarded_bytes, merge_entries};
+use super::merge::{
+    MergePolicy, RunSummary, choose_merge, estimate_discarded_bytes, merge_entries,
+};
 use super::reserve::{CollectionStep, find_collection_step};
 use super::run::Run;
 use super::run_index::RunIndex;
@@ -18,6 +20,8 @@ use super::{MAX_RUNS, MEMTABLE_BYTES, Store, join_lineages, list_required_ends};
 
 /// For this long after a merge fails, only smaller ones start.
 const MERGE_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A buffer doubles as it grows, so those of a full memtable can have this capacity.
+const MAX_SPARE_BYTES: usize = 2 * MEMTABLE_BYTES;
 /// The time for a collection to start once the horizon allows it.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(4);
 
@@ -26,6 +30,13 @@ impl Store {
     pub fn flush(&self) -> Result<()> {
         let _flush = self.flush_lock.lock();
         self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
+        let is_full = self.layers.read().memtables[0].get_size_bytes() >= MEMTABLE_BYTES;
+        if is_full {
+            *self.merge_policy.lock() = MergePolicy::BACKLOG;
+        } else {
+            *self.merge_policy.lock() = MergePolicy::STEADY;
+            drop(self.spare_buffers.lock().take());
+        }
         let ingest = self.ingest_lock.lock();
         if !self.has_frozen_memtable() && !self.freeze_active() {
             return Ok(());
@@ -45,7 +56,13 @@ impl Store {
         };
         let mut writer = RunWriter::create(&self.directory, plan)?;
         memtable.write_entries(&mut writer)?;
-        self.install_run(writer).map(|retired_paths| self.remove_files(&retired_paths))
+        let retired_paths = self.install_run(writer)?;
+        if is_full && let Some(memtable) = Arc::into_inner(memtable) {
+            let buffers = memtable.into_buffers(MAX_SPARE_BYTES);
+            let _older_buffers = std::mem::replace(&mut *self.spare_buffers.lock(), buffers);
+        }
+        self.remove_files(&retired_paths);
+        Ok(())
     }
 
     /// Makes everything that is applied durable.
@@ -207,7 +224,15 @@ impl Store {
         // A rewrite that fits only if it folds comes last: its failure delays every larger merge.
         let indexes = find_rewrite(|run| run.size_bytes)
             .or_else(|| {
-                choose_merge(&summaries, horizon, max_input_bytes, free_bytes, awaited_bytes)
+                let policy = *self.merge_policy.lock();
+                choose_merge(
+                    &summaries,
+                    policy,
+                    horizon,
+                    max_input_bytes,
+                    free_bytes,
+                    awaited_bytes,
+                )
             })
             .or_else(|| find_rewrite(|run| run.index.folded_bytes))?;
         let inputs = runs[indexes].to_vec();

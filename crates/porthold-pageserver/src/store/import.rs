@@ -9,7 +9,7 @@ use porthold_core::{Error, Lineage, Lsn, Result};
 use porthold_protocol::log_codec::decode_epochs;
 
 use super::directory::ListedFile;
-use super::memtable::Memtable;
+use super::memtable::{Memtable, MemtableBuffers};
 use super::{Layers, PendingFile, Store};
 
 /// A chain of runs under construction. The store must be opened again afterwards.
@@ -30,7 +30,7 @@ impl<'a> RunImport<'a> {
             Some((_, paths)) => paths,
             None => kept_runs.map(|run| store.directory.locate_run(&run.index)).collect(),
         };
-        let memtables = vec![Arc::new(Memtable::new(Lsn(0)))];
+        let memtables = vec![Arc::new(Memtable::new(Lsn(0), MemtableBuffers::default()))];
         store.has_import.store(true, Relaxed);
         *store.layers.write() =
             Arc::new(Layers { runs: Vec::new(), memtables, lineage: decode_epochs(&[]) });

@@ -3,13 +3,14 @@
 //! Nothing here is durable: the log service keeps these changes until they are in a run.
 
 use std::collections::hash_map;
+use std::hint::black_box;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use porthold_core::{Lsn, PageId, PageRange, Patch, PatchView, Result, ShardBatch};
-use porthold_server::yield_cpu_if_due;
+use porthold_server::{sort_by_integer_key, yield_cpu_if_due};
 use rustc_hash::FxHashMap;
 
 use super::discards::Discards;
@@ -23,6 +24,10 @@ const PARTITION_COUNT: usize = 256;
 const KEY_OVERHEAD_BYTES: usize = 40;
 /// The memory of an aligned discarded range: its slot in a hash table, and its list of LSNs.
 const DISCARD_BYTES: usize = 112;
+/// The most entries that are inserted in one hold of a partition's lock, in about 20 us.
+const MAX_ENTRIES_PER_LOCK: usize = 128;
+/// The entries of this many pages are loaded together, so that their cache misses overlap.
+const PREFETCHED_PAGES: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Memtable {
@@ -55,6 +60,18 @@ enum Slot {
 }
 
 impl Partition {
+    /// Removes every entry, and keeps the buffers.
+    fn clear(&mut self) {
+        self.slots.clear();
+        self.first_entries.clear();
+        self.shared_entries = Vec::new();
+        self.histories = Vec::new();
+    }
+
+    fn count_buffer_bytes(&self) -> usize {
+        self.slots.capacity() * size_of::<(PageId, Slot)>() + self.first_entries.capacity()
+    }
+
     /// Adds `entry`, and returns whether its page is new. `discard_lsn` is the page's last discard.
     fn push(
         &mut self,
@@ -98,6 +115,14 @@ impl Partition {
             history.push(entry)?;
         }
         Ok(is_new)
+    }
+
+    /// Loads the start of the entries at `slot` into the processor's cache.
+    fn prefetch_entries(&self, slot: Slot) {
+        if let Slot::Single { offset, length } = slot {
+            let entry = &self.first_entries[offset as usize..][..length.into()];
+            black_box(entry[0] ^ entry[entry.len() / 2] ^ entry[entry.len() - 1]);
+        }
     }
 
     /// Calls `visit` with each entry of `page`, whose slot is `slot`, oldest first.
@@ -193,15 +218,37 @@ impl History {
     }
 }
 
+/// The empty buffers of a flushed memtable. Growing new ones, with their page faults, takes as long as
+/// inserting the entries.
+#[derive(Debug)]
+pub(super) struct MemtableBuffers(Vec<RwLock<Partition>>);
+
+impl Default for MemtableBuffers {
+    fn default() -> Self {
+        Self((0..PARTITION_COUNT).map(|_| RwLock::default()).collect())
+    }
+}
+
 impl Memtable {
-    pub fn new(start_lsn: Lsn) -> Self {
+    pub fn new(start_lsn: Lsn, MemtableBuffers(partitions): MemtableBuffers) -> Self {
         Self {
             start_lsn,
             end_lsn: AtomicU64::new(start_lsn.0),
             size_bytes: AtomicUsize::new(0),
-            partitions: (0..PARTITION_COUNT).map(|_| RwLock::default()).collect(),
+            partitions,
             discards: RwLock::default(),
         }
+    }
+
+    /// Returns the buffers for another memtable, unless their capacity exceeds `max_bytes`.
+    pub fn into_buffers(self, max_bytes: usize) -> Option<MemtableBuffers> {
+        let mut capacity_bytes = 0;
+        for partition in &self.partitions {
+            let mut partition = partition.write();
+            partition.clear();
+            capacity_bytes += partition.count_buffer_bytes();
+        }
+        (capacity_bytes <= max_bytes).then_some(MemtableBuffers(self.partitions))
     }
 
     pub fn get_end_lsn(&self) -> Lsn {
@@ -239,28 +286,43 @@ impl Memtable {
         self.size_bytes.fetch_add(DISCARD_BYTES * key_count, Relaxed);
     }
 
-    /// Given the `shared_batch` that holds `patch`, it keeps that buffer instead of a copy.
-    pub fn insert_patch(
+    /// Moves `entries`, which are in order of LSN, into the memtable. It must have every discard
+    /// through the last of them. Given the `shared_batch` that holds their patches, it keeps that
+    /// buffer instead of copies.
+    pub fn insert_entries(
         &self,
-        lsn: Lsn,
-        page: PageId,
-        patch: &[u8],
+        entries: &mut Vec<Entry<'_>>,
         shared_batch: Option<&ShardBatch>,
     ) -> Result<()> {
-        let (entry, discard_lsn) =
-            (Entry { page, lsn, patch }, self.discards.read().find_last(page, lsn));
-        let is_new = self.find_partition(page).write().push(entry, discard_lsn, shared_batch)?;
-        let added_bytes = entry.count_bytes() + usize::from(is_new) * KEY_OVERHEAD_BYTES;
+        // Releasing a lock waits for the cache misses of every store before it.
+        sort_by_integer_key(entries, |entry| locate_partition(entry.page) as u64);
+        let groups = entries
+            .chunk_by(|left, right| locate_partition(left.page) == locate_partition(right.page));
+        let discards = self.discards.read();
+        let mut added_bytes = 0;
+        for group in groups.flat_map(|group| group.chunks(MAX_ENTRIES_PER_LOCK)) {
+            group.iter().for_each(|_| yield_cpu_if_due());
+            let mut partition = self.partitions[locate_partition(group[0].page)].write();
+            for entry in group {
+                black_box(partition.slots.contains_key(&entry.page));
+            }
+            for &entry in group {
+                let discard_lsn = discards.find_last(entry.page, entry.lsn);
+                let is_new = partition.push(entry, discard_lsn, shared_batch)?;
+                added_bytes += entry.count_bytes() + usize::from(is_new) * KEY_OVERHEAD_BYTES;
+            }
+        }
         self.size_bytes.fetch_add(added_bytes, Relaxed);
+        entries.clear();
         Ok(())
     }
 
     pub fn add_layer(&self, builder: &mut PageBuilder) -> Result<()> {
         let (page, lsn) = (builder.page, builder.through_lsn);
-        let entry_lsn = self
-            .find_partition(page)
-            .read()
-            .visit_patches(page, lsn, |patch| builder.add_patch(patch))?;
+        let entry_lsn =
+            self.partitions[locate_partition(page)]
+                .read()
+                .visit_patches(page, lsn, |patch| builder.add_patch(patch))?;
         builder.finish_layer(entry_lsn, self.discards.read().find_last(page, lsn));
         Ok(())
     }
@@ -268,22 +330,25 @@ impl Memtable {
     /// Passes every entry to `writer`, in order. The memtable must take no more changes.
     pub fn write_entries(&self, writer: &mut RunWriter<'_>) -> Result<()> {
         let partitions: Vec<_> = self.partitions.iter().map(RwLock::read).collect();
-        let mut pages = Vec::new();
+        let mut pages = Vec::with_capacity(partitions.iter().map(|it| it.slots.len()).sum());
         for partition in &partitions {
-            pages.extend(partition.slots.iter().map(|(page, slot)| (*page, *slot, partition)));
+            pages.extend(partition.slots.iter().map(|(page, slot)| (*page, *slot)));
         }
-        pages.sort_unstable_by_key(|(page, ..)| {
-            yield_cpu_if_due();
-            *page
-        });
-        for (page, slot, partition) in pages {
-            partition.visit_entries(page, slot, |entry| writer.push(entry))?;
+        sort_by_integer_key(&mut pages, |(page, _)| page.0);
+        for chunk in pages.chunks(PREFETCHED_PAGES) {
+            for &(page, slot) in chunk {
+                partitions[locate_partition(page)].prefetch_entries(slot);
+            }
+            for &(page, slot) in chunk {
+                let partition = &partitions[locate_partition(page)];
+                partition.visit_entries(page, slot, |entry| writer.push(entry))?;
+            }
         }
         Ok(())
     }
+}
 
-    fn find_partition(&self, page: PageId) -> &RwLock<Partition> {
-        let hash = page.0.wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 40;
-        &self.partitions[hash as usize % PARTITION_COUNT]
-    }
+fn locate_partition(page: PageId) -> usize {
+    let hash = page.0.wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 40;
+    hash as usize % PARTITION_COUNT
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use porthold_core::{Lsn, PageId, Result};
+use porthold_server::TournamentTree;
 
 use super::MEMTABLE_BYTES;
 use super::block_scanner::BlockScanner;
@@ -14,13 +15,24 @@ use super::run_writer::RunWriter;
 
 /// Runs count as at least this large, so that tiny ones merge by number.
 const MIN_RUN_BYTES: u64 = 64 << 10;
-/// A run is merged with the newer ones once they are this many times its size. So a byte is
-/// rewritten once each time its run grows fivefold.
-const SIZE_RATIO: u64 = 4;
-/// With more runs than this the ratio is 1, which bounds their number by the log of their size.
-const MAX_LAZY_RUNS: usize = 24;
 /// The discarded share of a run is estimated from this many of its blocks.
 const SAMPLE_COUNT: usize = 64;
+
+/// The trade between the number of runs that a read consults and how often a byte is rewritten.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct MergePolicy {
+    /// A run is merged with the newer ones once they are this many times its size.
+    size_ratio: u64,
+    /// With more runs than this the ratio is 1, which bounds their number by the log of their size.
+    max_lazy_runs: usize,
+}
+
+impl MergePolicy {
+    /// A byte is rewritten once each time its run grows fivefold.
+    pub const STEADY: Self = Self { size_ratio: 4, max_lazy_runs: 24 };
+    /// While ingest fills whole memtables, as in a catch-up. It rewrites each byte half as often.
+    pub const BACKLOG: Self = Self { size_ratio: 24, max_lazy_runs: 48 };
+}
 
 /// What the merge policy knows of a run.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +56,7 @@ pub(super) fn is_worth_collecting(block_bytes: u64, data_bytes: u64) -> bool {
 /// `awaited_data_bytes` is their folded size, if a flush waits for a collection.
 pub(super) fn choose_merge(
     runs: &[RunSummary],
+    policy: MergePolicy,
     horizon: Lsn,
     max_input_bytes: u64,
     free_bytes: u64,
@@ -77,14 +90,15 @@ pub(super) fn choose_merge(
     if 2 * discarded_bytes >= sum_sizes(started) + MIN_RUN_BYTES && can_merge(started) {
         return Some(0..started.len());
     }
-    let ratio = if runs.len() > MAX_LAZY_RUNS { 1 } else { SIZE_RATIO };
+    let has_many_runs = runs.len() > policy.max_lazy_runs;
+    let ratio = if has_many_runs { 1 } else { policy.size_ratio };
     let (mut newer_bytes, mut choice) = (0, None);
     for (index, run) in runs.iter().enumerate().rev().take_while(|(_, run)| !run.is_merging) {
         let size_bytes = run.size_bytes.max(MIN_RUN_BYTES);
         // These merges only speed up reads, so they leave half of the free space to flushes. With
         // many runs, the smallest one is tried in any case.
-        let has_space = sum_sizes(&runs[index..]) <= free_bytes / 2
-            || (choice.is_none() && runs.len() > MAX_LAZY_RUNS);
+        let has_space =
+            sum_sizes(&runs[index..]) <= free_bytes / 2 || (choice.is_none() && has_many_runs);
         if newer_bytes >= ratio * size_bytes && has_space && can_merge(&runs[index..]) {
             choice = Some(index..runs.len());
         }
@@ -114,13 +128,18 @@ pub(super) fn merge_entries(
 ) -> Result<()> {
     let mut buffer = Vec::new();
     let mut cursors = runs.iter().map(|run| Cursor::open(run)).collect::<Result<Vec<_>>>()?;
-    while let Some(page) = cursors.iter().filter_map(|cursor| cursor.next_page).min() {
-        let is_omitted = is_page_overwritten(page, runs, later_runs, &mut buffer)?;
-        for cursor in &mut cursors {
-            while cursor.next_page == Some(page) {
-                cursor.move_entry(|entry| if is_omitted { Ok(()) } else { writer.push(entry) })?;
-            }
+    let mut tree = TournamentTree::new(cursors.iter().map(Cursor::get_key));
+    let (mut last_page, mut is_omitted) = (None, false);
+    while let Some((page, index)) = tree.get_minimum() {
+        let page = PageId(page);
+        if !later_runs.is_empty() && last_page.replace(page) != Some(page) {
+            is_omitted = is_page_overwritten(page, runs, later_runs, &mut buffer)?;
         }
+        let cursor = &mut cursors[index];
+        while cursor.next_page == Some(page) {
+            cursor.move_entry(|entry| if is_omitted { Ok(()) } else { writer.push(entry) })?;
+        }
+        tree.set_key(index, cursor.get_key());
     }
     Ok(())
 }
@@ -145,6 +164,10 @@ impl<'a> Cursor<'a> {
         };
         cursor.find_next_page()?;
         Ok(cursor)
+    }
+
+    fn get_key(&self) -> Option<u64> {
+        self.next_page.map(|page| page.0)
     }
 
     fn move_entry(&mut self, push: impl FnOnce(Entry<'_>) -> Result<()>) -> Result<()> {
@@ -172,6 +195,37 @@ impl<'a> Cursor<'a> {
 mod tests {
     use super::*;
 
+    /// Flushes 150 equal runs, and returns how many such runs the merges write and the most that exist.
+    fn simulate_merges(policy: MergePolicy) -> (u64, usize) {
+        let create_run = |start_lsn, end_lsn| RunSummary {
+            start_lsn: Lsn(start_lsn),
+            end_lsn: Lsn(end_lsn),
+            horizon: Lsn(0),
+            size_bytes: (end_lsn - start_lsn) << 25,
+            block_bytes: (end_lsn - start_lsn) << 25,
+            folded_bytes: (end_lsn - start_lsn) << 25,
+            discarded_bytes: 0,
+            is_merging: false,
+        };
+        let (mut runs, mut rewritten_count, mut max_run_count) = (Vec::new(), 0, 0);
+        for lsn in 0..150 {
+            runs.push(create_run(lsn, lsn + 1));
+            max_run_count = max_run_count.max(runs.len());
+            while let Some(inputs) = choose_merge(&runs, policy, Lsn(0), u64::MAX, u64::MAX, None) {
+                let Lsn(start_lsn) = runs[inputs.start].start_lsn;
+                rewritten_count += lsn + 1 - start_lsn;
+                runs.splice(inputs, [create_run(start_lsn, lsn + 1)]);
+            }
+        }
+        (rewritten_count, max_run_count)
+    }
+
+    #[test]
+    fn a_backlog_is_rewritten_once() {
+        assert_eq!(simulate_merges(MergePolicy::BACKLOG), (150, 30));
+        assert_eq!(simulate_merges(MergePolicy::STEADY), (370, 13));
+    }
+
     #[test]
     fn collects_early_only_if_the_output_is_about_not_to_fit() {
         let create_run = |start_lsn, mebibytes: u64| RunSummary {
@@ -186,7 +240,8 @@ mod tests {
         };
         let runs = [create_run(0, 1000), create_run(1, 800)];
         for (free_mebibytes, expected) in [(1200, None), (1100, Some(0..2)), (900, None)] {
-            assert_eq!(choose_merge(&runs, Lsn(2), u64::MAX, free_mebibytes << 20, None), expected);
+            let (policy, free_bytes) = (MergePolicy::STEADY, free_mebibytes << 20);
+            assert_eq!(choose_merge(&runs, policy, Lsn(2), u64::MAX, free_bytes, None), expected);
         }
     }
 }

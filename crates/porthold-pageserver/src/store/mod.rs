@@ -43,10 +43,12 @@ use porthold_protocol::wire::ShardName;
 
 use self::directory::Directory;
 pub(crate) use self::directory::PendingFile;
+use self::entry::Entry;
 pub(crate) use self::export::RunExport;
 pub(crate) use self::import::RunImport;
 use self::layer::PageBuilder;
-use self::memtable::Memtable;
+use self::memtable::{Memtable, MemtableBuffers};
+use self::merge::MergePolicy;
 pub(crate) use self::page_read::{PageRead, ReadStep};
 use self::reserve::Reserve;
 use self::run::Block;
@@ -59,6 +61,8 @@ const MEMTABLE_BYTES: usize = 48 << 20;
 const MAX_MEMTABLES: usize = 3;
 /// Ingest waits for merges at this many runs, which bounds the cost of a read.
 const MAX_RUNS: usize = 64;
+/// The most entries of a batch that are sorted and inserted together.
+const MAX_BUFFERED_ENTRIES: usize = 1 << 14;
 
 #[derive(Clone, Copy, Debug)]
 struct ShardIdentity {
@@ -158,6 +162,10 @@ pub(crate) struct Store {
     /// While the oldest run is merged, the size that the layers may reach without taking the space
     /// of its output. Otherwise `u64::MAX`.
     max_layer_bytes: AtomicU64,
+    /// Those of the last flushed memtable if that was full, until the next memtable starts.
+    spare_buffers: Mutex<Option<MemtableBuffers>>,
+    /// Each flush chooses it, by the size of its memtable.
+    merge_policy: Mutex<MergePolicy>,
     /// When a merge last failed, and the size of its inputs.
     failed_merge: Mutex<Option<(Instant, u64)>>,
     reserve: Mutex<Reserve>,
@@ -183,7 +191,7 @@ impl Store {
                 "{path} mixes two histories at lsn={lsn}: empty it, to rebuild it"
             ))
         })?;
-        let memtables = vec![Arc::new(Memtable::new(durable_lsn))];
+        let memtables = vec![Arc::new(Memtable::new(durable_lsn, MemtableBuffers::default()))];
         Ok(Self {
             cluster,
             directory,
@@ -195,6 +203,8 @@ impl Store {
             has_import: false.into(),
             exports: Mutex::default(),
             max_layer_bytes: u64::MAX.into(),
+            spare_buffers: Mutex::default(),
+            merge_policy: Mutex::new(MergePolicy::STEADY),
             failed_merge: Mutex::default(),
             reserve: Mutex::default(),
             history_state: Mutex::new(HistoryState::Unverified),
@@ -301,19 +311,24 @@ impl Store {
                 },
             )?;
         }
+        let shared_batch = is_large.then_some(batch);
+        let (mut entries, mut complete_lsn) = (Vec::new(), applied.lsn);
         for (lsn, entry) in batch.entries().take_while(|(lsn, _)| *lsn <= limit_lsn) {
             if lsn > applied.lsn {
-                memtable.publish(applied.lsn);
+                complete_lsn = applied.lsn;
+            }
+            if entries.len() == MAX_BUFFERED_ENTRIES {
+                memtable.insert_entries(&mut entries, shared_batch)?;
+                memtable.publish(complete_lsn);
             }
             match entry {
-                ShardEntry::Page(page, patch) => {
-                    memtable.insert_patch(lsn, page, patch, is_large.then_some(batch))?
-                }
+                ShardEntry::Page(page, patch) => entries.push(Entry { page, lsn, patch }),
                 ShardEntry::Discard(range) => memtable.insert_discard(lsn, range),
                 ShardEntry::Horizon(horizon) => applied.horizon = Some(horizon.min(lsn)),
             }
             applied.lsn = lsn;
         }
+        memtable.insert_entries(&mut entries, shared_batch)?;
         if batch.through_lsn() <= limit_lsn {
             applied.lsn = batch.through_lsn();
         }
@@ -423,7 +438,8 @@ impl Store {
         let (start_lsn, end_lsn) =
             (layers.get_active().start_lsn, layers.get_active().get_end_lsn());
         if start_lsn < end_lsn {
-            let memtable = Arc::new(Memtable::new(end_lsn));
+            let buffers = self.spare_buffers.lock().take().unwrap_or_default();
+            let memtable = Arc::new(Memtable::new(end_lsn, buffers));
             Arc::make_mut(&mut self.layers.write()).memtables.push(memtable);
         }
         start_lsn < end_lsn

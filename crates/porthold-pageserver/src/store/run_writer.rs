@@ -67,6 +67,7 @@ impl<'a> RunWriter<'a> {
             entries_offset: 0,
             checkpoint: Patch::default(),
             last_page: None,
+            new_pages: Vec::new(),
         };
         Ok(Self { blocks, previous: None, is_folding: false, folded: Patch::default() })
     }
@@ -132,6 +133,9 @@ struct BlockWriter<'a> {
     /// The open block's checkpoint.
     checkpoint: Patch,
     last_page: Option<PageId>,
+    /// The pages that start in the open block. One loop adds them to the filter, so that their cache
+    /// misses overlap.
+    new_pages: Vec<PageId>,
 }
 
 impl BlockWriter<'_> {
@@ -147,7 +151,7 @@ impl BlockWriter<'_> {
             self.start_block(entry)?;
         }
         if self.last_page.replace(entry.page) != Some(entry.page) {
-            self.index.filter.insert(entry.page.0);
+            self.new_pages.push(entry.page);
             self.index.page_count += 1;
             self.index.folded_bytes += entry.count_bytes() as u64;
         }
@@ -185,6 +189,7 @@ impl BlockWriter<'_> {
                 checksum: compute_checksum(&self.block),
             });
             self.block.clear();
+            self.new_pages.drain(..).for_each(|page| self.index.filter.insert(page.0));
         }
         Ok(())
     }

@@ -785,6 +785,61 @@ fn an_import_removes_intact_runs_last_and_only_for_a_verified_source() {
 }
 
 #[test]
+fn a_batch_of_many_changes_keeps_the_order_of_each_page_and_of_discards() {
+    let mut fixture = Fixture::new();
+    for index in 0..60 {
+        let value = [index as u8; 9];
+        let modeled = (0..MODEL_PAGES).filter(|page| (page + index) % 3 > 0);
+        let pages = (1000 * (index + 1)..).take(700).chain(modeled);
+        let writes = Vec::from_iter(pages.map(|page| (page, index as usize, &value[..])));
+        let discard = PageRange { first: PageId(index % 5), count: 2 };
+        fixture.commit(Vec::from_iter((index % 7 == 0).then_some(discard)).as_slice(), &writes);
+    }
+    // Nothing is durable, so the store takes every commit again, as one batch.
+    fixture.reopen();
+    fixture.catch_up();
+    assert!(
+        fixture.store.layers.read().get_active().count_pages() > 2 * MAX_BUFFERED_ENTRIES as u64
+    );
+    fixture.check_versions();
+    fixture.store.flush().unwrap();
+    fixture.check_versions();
+}
+
+#[test]
+fn merges_wait_while_ingest_fills_whole_memtables() {
+    let mut fixture = Fixture::new();
+    let writes = Vec::from_iter((0..6400).map(|page| (page, 3, &[7; 8000][..])));
+    // The second run is about eight times as large as the first.
+    for writes in [&writes[..800], &writes] {
+        fixture.commit(&[], writes);
+        fixture.store.flush().unwrap();
+    }
+    assert!(!fixture.store.merge().unwrap());
+    // This flush finds no change.
+    fixture.store.flush().unwrap();
+    assert!(fixture.store.merge().unwrap());
+    fixture.check_versions();
+}
+
+#[test]
+fn a_memtable_in_the_buffers_of_a_flushed_one_has_none_of_its_changes() {
+    let mut fixture = Fixture::new();
+    let writes = Vec::from_iter((0..6400).map(|page| (page, 3, &[7; 8000][..])));
+    for writes in writes.chunks(800).chain([&writes[..2]]) {
+        fixture.commit(&[], writes);
+    }
+    fixture.commit(&[PageRange { first: PageId(0), count: 4 }], &[]);
+    fixture.store.flush().unwrap();
+    assert!(fixture.store.spare_buffers.lock().is_some());
+    assert!(fixture.store.freeze_active());
+    assert!(fixture.store.spare_buffers.lock().is_none());
+    assert_eq!(fixture.store.layers.read().get_active().count_pages(), 0);
+    fixture.commit(&[], &[(1, 0, b"new"), (5, 0, b"new")]);
+    fixture.check_versions();
+}
+
+#[test]
 fn a_large_record_stays_in_its_batch_until_it_is_flushed() {
     let mut fixture = Fixture::new();
     let first_lsn = fixture.commit(&[], &[(1, 0, b"before")]);
