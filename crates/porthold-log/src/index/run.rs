@@ -11,7 +11,7 @@ use bytes::Bytes;
 use porthold_core::{
     LogBatch, Lsn, PAGE_SIZE, PageId, PageRange, Patch, PatchView, Record, Result, compute_checksum,
 };
-use porthold_server::yield_cpu_if_due;
+use porthold_server::{sort_by_integer_key, yield_cpu_if_due};
 
 use super::discards::Discards;
 use super::page_table::PageTable;
@@ -137,10 +137,7 @@ impl RunBuilder {
     }
 
     pub fn finish(mut self) -> Result<Run> {
-        self.changes.sort_unstable_by_key(|(page, change, _)| {
-            yield_cpu_if_due();
-            u128::from(*page) << 32 | u128::from(change.patch_offset)
-        });
+        sort_by_integer_key(&mut self.changes, |(page, ..)| *page);
         let discards = Discards::new(std::mem::take(&mut self.discards));
         let groups = self.changes.chunk_by(|left, right| left.0 == right.0);
         let groups = groups.inspect(|_| yield_cpu_if_due());

@@ -102,7 +102,7 @@ impl<const COLUMN_COUNT: usize> Block<COLUMN_COUNT> {
         self.get_fields(index)
     }
 
-    pub fn into_rows(self) -> impl Iterator<Item = [u64; COLUMN_COUNT]> {
+    pub fn into_rows(self) -> impl DoubleEndedIterator<Item = [u64; COLUMN_COUNT]> {
         (0..self.row_count).map(move |index| self.get_fields(index))
     }
 }

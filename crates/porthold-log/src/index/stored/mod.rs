@@ -9,7 +9,7 @@ mod writer;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use porthold_core::{CompactChangedPages, Lsn, PageId, Result};
+use porthold_core::{BloomFilter, CompactChangedPages, Lsn, PageId, Result};
 use porthold_protocol::log_codec::decode_page_set;
 use porthold_protocol::wire::LogPageSet;
 
@@ -28,6 +28,10 @@ pub(super) struct StoredRun {
     pub merge_count: u32,
     pub file: Arc<IndexFile>,
     tree: Tree,
+    /// How many pages have a change.
+    page_count: u64,
+    /// Those pages. The few large files have no filter, so that memory does not grow with the lag.
+    filter: Option<BloomFilter>,
     /// Bit `level` is set if an entry has that level.
     levels: u128,
     /// They cover the run, oldest first. A merge keeps them apart, so that each fits in memory.
@@ -84,7 +88,8 @@ impl StoredRun {
         }
         // The patch of the commit that discards the page applies after the discard.
         let after_lsn = discard_lsn.map_or(after_lsn, |lsn| Lsn(lsn.0 - 1));
-        let mut end_lsn = through_lsn;
+        let may_change = self.filter.as_ref().is_none_or(|filter| filter.may_contain(page.0));
+        let mut end_lsn = if may_change { through_lsn } else { after_lsn };
         while let Some(entry) = find_last_entry(cursor, CHANGE_LEVEL, page.0, after_lsn, end_lsn)? {
             let source = self.locate_patch(&entry);
             steps.push(Step { lsn: entry.lsn, span: entry.span, source });

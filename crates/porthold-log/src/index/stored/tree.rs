@@ -1,6 +1,5 @@
 //! An immutable B+ tree of rows in a file. Its root is in memory, and a search reads two blocks.
 
-use itertools::Itertools;
 use porthold_core::{Error, Result};
 
 use super::block::{Block, Key, encode_block};
@@ -37,17 +36,55 @@ fn read_block<const COLUMN_COUNT: usize>(
 }
 
 impl Tree {
-    /// Returns every row, ascending. It may block.
-    pub fn list_rows(&self, file: &IndexFile) -> impl Iterator<Item = Result<Row>> {
-        let branches = self.root.iter().map(|pointer| read_block(file, *pointer, true));
-        let pointers = branches.map_ok(Block::into_rows).flatten_ok();
-        let leaves = pointers.map(|pointer| read_block(file, pointer?, true));
-        leaves.map_ok(Block::into_rows).flatten_ok()
+    /// Returns a scanner at the first row. It may block.
+    pub fn scan_rows<'a>(&'a self, file: &'a IndexFile) -> Result<RowScanner<'a>> {
+        let mut scanner =
+            RowScanner { file, branches: &self.root, leaves: Vec::new(), rows: Vec::new() };
+        scanner.read_next_leaf()?;
+        Ok(scanner)
     }
 
     /// Unless `may_block`, the cursor's searches fail if they need the disk or many blocks.
     pub fn create_cursor<'a>(&'a self, file: &'a IndexFile, may_block: bool) -> Cursor<'a> {
         Cursor { tree: self, file, may_block, block_count: 0, branch: None, leaf: None }
+    }
+}
+
+/// Reads every row of a tree, ascending.
+pub(super) struct RowScanner<'a> {
+    file: &'a IndexFile,
+    /// The branches that are not read yet.
+    branches: &'a [Pointer],
+    /// The rest of the current branch and of the current leaf, both descending.
+    leaves: Vec<Pointer>,
+    rows: Vec<Row>,
+}
+
+impl RowScanner<'_> {
+    /// Returns the current row, or `None` after the last.
+    pub fn get_row(&self) -> Option<&Row> {
+        self.rows.last()
+    }
+
+    /// Moves to the next row. It may block.
+    pub fn advance(&mut self) -> Result<()> {
+        self.rows.pop();
+        if self.rows.is_empty() {
+            self.read_next_leaf()?;
+        }
+        Ok(())
+    }
+
+    fn read_next_leaf(&mut self) -> Result<()> {
+        if self.leaves.is_empty()
+            && let Some(pointer) = self.branches.split_off_first()
+        {
+            self.leaves.extend(read_block(self.file, *pointer, true)?.into_rows().rev());
+        }
+        if let Some(pointer) = self.leaves.pop() {
+            self.rows.extend(read_block(self.file, pointer, true)?.into_rows().rev());
+        }
+        Ok(())
     }
 }
 
@@ -169,7 +206,12 @@ mod tests {
             let tree = builder.finish(&mut file).unwrap();
             let file = file.finish().unwrap();
 
-            assert!(tree.list_rows(&file).map(Result::unwrap).eq(rows.iter().copied()));
+            let mut scanner = tree.scan_rows(&file).unwrap();
+            for row in &rows {
+                assert_eq!(scanner.get_row(), Some(row));
+                scanner.advance().unwrap();
+            }
+            assert_eq!(scanner.get_row(), None);
             let mut cursor = tree.create_cursor(&file, true);
             let absent_keys = Vec::from_iter((0..500).map(|_| get_key(&draw_row())));
             let present_keys = rows.iter().rev().map(|row| get_key(row));
