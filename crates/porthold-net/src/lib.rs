@@ -9,6 +9,7 @@ mod dialer;
 mod framed;
 mod grpc_memory;
 mod handshake;
+mod idle_polling;
 mod io_uring;
 mod isolation;
 mod keepalive;
@@ -32,6 +33,7 @@ pub use descriptors::{DescriptorBudget, retry_open};
 pub use framed::{
     FramedConnection, FramedService, FramedServiceId, HttpConnection, describe_connection_error,
 };
+pub use idle_polling::IdlePoller;
 pub use io_uring::check_io_uring_permission;
 pub use isolation::PeerStream;
 pub use keepalive::KEEPALIVE_TIMEOUT;

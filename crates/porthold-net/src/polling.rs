@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 const MAX_MEAN_INTERVAL: Duration = Duration::from_micros(500);
 const AVERAGED_INTERVALS: u32 = 16;
 /// How long a worker polls after a message of a busy connection.
-const POLL_TIME: Duration = Duration::from_millis(1);
+pub(crate) const POLL_TIME: Duration = Duration::from_millis(1);
 
 thread_local! {
     static POLL_END: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -36,28 +36,46 @@ pub(crate) async fn run_polling() -> Infallible {
     .await
 }
 
-/// Measures the rate of one connection's messages. It has no effect except on a pinned worker.
+/// The moving average of the intervals between messages.
 #[derive(Debug)]
-pub struct PollingTrigger {
+pub(crate) struct ArrivalRate {
+    max_mean_interval: Duration,
+    averaged_count: u32,
     last_message_at: Instant,
     mean_interval: Duration,
 }
 
+impl ArrivalRate {
+    pub(crate) fn new(max_mean_interval: Duration, averaged_count: u32) -> Self {
+        let mean_interval = 2 * max_mean_interval;
+        Self { max_mean_interval, averaged_count, last_message_at: Instant::now(), mean_interval }
+    }
+
+    /// Records a message at `now`, and returns whether the mean interval is below `max_mean_interval`.
+    pub(crate) fn record_message(&mut self, now: Instant) -> bool {
+        let count = self.averaged_count;
+        let interval = now - std::mem::replace(&mut self.last_message_at, now);
+        // After a long pause, a few messages make the rate high again.
+        let interval = interval.min(count * self.max_mean_interval);
+        self.mean_interval = (self.mean_interval * (count - 1) + interval) / count;
+        self.mean_interval < self.max_mean_interval
+    }
+}
+
+/// Measures the rate of one connection's messages. It has no effect except on a pinned worker.
+#[derive(Debug)]
+pub struct PollingTrigger(ArrivalRate);
+
 impl Default for PollingTrigger {
     fn default() -> Self {
-        Self { last_message_at: Instant::now(), mean_interval: 2 * MAX_MEAN_INTERVAL }
+        Self(ArrivalRate::new(MAX_MEAN_INTERVAL, AVERAGED_INTERVALS))
     }
 }
 
 impl PollingTrigger {
     /// Records a message at `now`. If the connection is busy, the calling worker polls for the next.
     pub fn record_message(&mut self, now: Instant) {
-        let interval = now - std::mem::replace(&mut self.last_message_at, now);
-        // After a long pause, a few messages make the connection busy again.
-        let interval = interval.min(AVERAGED_INTERVALS * MAX_MEAN_INTERVAL);
-        self.mean_interval =
-            (self.mean_interval * (AVERAGED_INTERVALS - 1) + interval) / AVERAGED_INTERVALS;
-        if self.mean_interval < MAX_MEAN_INTERVAL {
+        if self.0.record_message(now) {
             POLL_END.set(Some(now + POLL_TIME));
             POLLER.take().into_iter().for_each(Waker::wake);
         }

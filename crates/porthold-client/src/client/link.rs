@@ -235,6 +235,11 @@ impl<'a> Link<'a> {
             }
         }
         if has_input {
+            if let Some(poller) = &self.shared.reply_poller
+                && self.responses.iter().any(|it| matches!(it.1, Response::Pages(_)))
+            {
+                poller.record_replies(self.index, now.into_std());
+            }
             self.deliver_responses();
             // The next turn reads on. The callers run before it, and add their next steps to its batch.
             context.waker().wake_by_ref();

@@ -17,6 +17,7 @@ mod handshake;
 mod heartbeat;
 mod link;
 mod pacing;
+mod polling;
 mod query;
 mod resend_limit;
 mod rotation;
@@ -181,6 +182,9 @@ impl Client {
             shared.add_node(&mut shared.state.lock(), node, true);
         }
         shared.spawn_task(discovery::run_discovery(shared.clone()));
+        if let Some(replies) = shared.reply_poller.clone() {
+            shared.spawn_task(async move { match replies.poller.run().await {} });
+        }
         Self { _shutdown_guard: Arc::new(shared.shutdown.clone().drop_guard()), shared }
     }
 

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use super::call::describe_no_reply;
 use super::commit_window::CommitWindow;
 use super::pacing::BatchSize;
+use super::polling::ReplyPoller;
 use super::resend_limit::ResendLimit;
 use super::{ClientOptions, ClientStatistics, NodeAddress, Pages, link};
 
@@ -31,6 +32,7 @@ pub(super) struct Shared {
     /// Asks the discovery task to look for the primary.
     pub primary_requests: Notify,
     pub resend_limit: ResendLimit,
+    pub reply_poller: Option<Arc<ReplyPoller>>,
     pub shutdown: CancellationToken,
     runtime: Handle,
 }
@@ -132,14 +134,16 @@ impl Shared {
             primary_deadline: Instant::now(),
             statistics: ClientStatistics::default(),
         };
+        let runtime = Handle::current();
         Self {
+            reply_poller: ReplyPoller::create(&options, &runtime).map(Arc::new),
             options,
             state: Mutex::new(state),
             route_changes: Notify::new(),
             primary_requests: Notify::new(),
             resend_limit: ResendLimit::new(Instant::now()),
             shutdown: CancellationToken::new(),
-            runtime: Handle::current(),
+            runtime,
         }
     }
 

@@ -19,7 +19,7 @@ use porthold_server::NodeContext;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::membership::Membership;
-use super::polling::Poller;
+use super::polling::WorkerPollers;
 
 /// The most frames that one connection holds for their injected delay.
 const MAX_DELAYED_FRAMES: usize = 1024;
@@ -30,6 +30,7 @@ pub(super) struct AdminPorts {
     identity: DatabaseIdentity,
     transport: Transport,
     connection_permits: Arc<Semaphore>,
+    pollers: Arc<WorkerPollers>,
 }
 
 impl AdminPorts {
@@ -37,6 +38,7 @@ impl AdminPorts {
         context: &NodeContext,
         membership: Arc<Membership>,
         pages: Arc<dyn PageService>,
+        pollers: Arc<WorkerPollers>,
     ) -> Self {
         let connection_limit = context.transport.descriptor_budget().peer_connections;
         Self {
@@ -45,6 +47,7 @@ impl AdminPorts {
             identity: context.cluster.get_identity(),
             transport: context.transport.clone_without_redirects(),
             connection_permits: Arc::new(Semaphore::new(connection_limit)),
+            pollers,
         }
     }
 }
@@ -93,7 +96,7 @@ impl PeerNetwork for AdminPorts {
             };
             let frames =
                 self.transport.connect_framed(&address, self.identity, FramedServiceId::PeerReads);
-            Ok(Box::new(FramedPeer::new(frames.await?, permit)) as _)
+            Ok(Box::new(FramedPeer::new(frames.await?, permit, self.pollers.clone())) as _)
         })
     }
 }
@@ -102,14 +105,18 @@ pub(super) struct FramedPeer {
     frames: FramedConnection,
     /// The received frames that wait for an injected delay.
     delayed_frames: Option<(DelayQueue<Bytes>, LazyTimer)>,
-    poller: Poller,
+    pollers: Arc<WorkerPollers>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl FramedPeer {
-    pub(super) fn new(mut frames: FramedConnection, permit: OwnedSemaphorePermit) -> Self {
+    pub(super) fn new(
+        mut frames: FramedConnection,
+        permit: OwnedSemaphorePermit,
+        pollers: Arc<WorkerPollers>,
+    ) -> Self {
         frames.codec_mut().max_body_bytes = MAX_FRAME_BYTES;
-        Self { frames, delayed_frames: None, poller: Poller::default(), _permit: permit }
+        Self { frames, delayed_frames: None, pollers, _permit: permit }
     }
 
     /// Holds each received frame of requests for `delay`.
@@ -121,8 +128,13 @@ impl FramedPeer {
     }
 }
 
-fn receive_frame(frames: &mut FramedConnection, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
+fn receive_frame(
+    frames: &mut FramedConnection,
+    pollers: &WorkerPollers,
+    context: &mut Context<'_>,
+) -> Poll<Result<Bytes>> {
     let frame = ready!(frames.poll_next_unpin(context));
+    pollers.get_current().record_message(Instant::now());
     let frame = frame.unwrap_or_else(|| Err(io::ErrorKind::UnexpectedEof.into()));
     Poll::Ready(frame.map_err(describe_connection_error))
 }
@@ -130,27 +142,21 @@ fn receive_frame(frames: &mut FramedConnection, context: &mut Context<'_>) -> Po
 impl PeerConnection for FramedPeer {
     fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
         let Some((queue, timer)) = &mut self.delayed_frames else {
-            let frame = receive_frame(&mut self.frames, context);
-            if frame.is_ready() {
-                self.poller.record_frame();
-            } else {
-                self.poller.schedule_poll(context);
-            }
-            return frame;
+            return receive_frame(&mut self.frames, &self.pollers, context);
         };
         while queue.len() < MAX_DELAYED_FRAMES
-            && let Poll::Ready(frame) = receive_frame(&mut self.frames, context)?
+            && let Poll::Ready(frame) = receive_frame(&mut self.frames, &self.pollers, context)?
         {
-            self.poller.record_frame();
             let header = PeerRequestHeader::decode(&mut &frame[..])?;
             queue.push_with_sender_clock(frame, Duration::from_micros(header.clock_micros));
         }
         if let Some(frame) = queue.pop_due(Instant::now()) {
             return Poll::Ready(Ok(frame));
-        } else if self.poller.schedule_poll(context) {
-            return Poll::Pending;
         }
         let Some(due_at) = queue.get_next_due() else { return Poll::Pending };
+        if self.pollers.get_current().try_schedule_wakeup(context.waker(), due_at) {
+            return Poll::Pending;
+        }
         ready!(timer.poll_until(context, due_at))?;
         Poll::Ready(Ok(queue.pop_due(Instant::now()).expect("the first frame is due")))
     }

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
+use porthold_cache::CopySource;
 use porthold_compute::Compute;
 use porthold_config::Role;
 use porthold_core::metrics::Registry;
@@ -18,6 +19,19 @@ use tokio::task::JoinSet;
 
 use super::membership::Membership;
 use super::network::{AdminPorts, FramedPeer};
+use super::polling::WorkerPollers;
+
+/// The asking side of a node's peer reads, and the pollers that it shares with the serving side.
+pub(crate) struct NodePeerClient {
+    client: Arc<PeerClient>,
+    pollers: Arc<WorkerPollers>,
+}
+
+impl NodePeerClient {
+    pub(crate) fn create_sources(&self) -> [Arc<dyn CopySource>; 2] {
+        self.client.create_sources()
+    }
+}
 
 /// Creates the client of the node of `context`. Each worker has its own connections, unless the open-file
 /// limit is too low for that.
@@ -26,13 +40,15 @@ pub(crate) fn create_peer_client(
     membership: Arc<Membership>,
     log: Arc<dyn LogService>,
     pages: Arc<dyn PageService>,
-) -> Arc<PeerClient> {
+) -> NodePeerClient {
     let replica_count = context.cluster.list_nodes(Role::Replica).count().max(1);
     let max_lane_count = context.transport.descriptor_budget().peer_connections / replica_count;
     let mut runtimes = context.transport.workers().list_runtimes();
     runtimes.truncate(max_lane_count.max(1));
     let workers = WorkerSet { runtimes, get_current_index: Workers::get_current_index };
-    PeerClient::new(Arc::new(AdminPorts::new(context, membership, pages)), log, workers)
+    let pollers = WorkerPollers::start(context.transport.workers());
+    let network = AdminPorts::new(context, membership, pages, pollers.clone());
+    NodePeerClient { client: PeerClient::new(Arc::new(network), log, workers), pollers }
 }
 
 /// Serves the peers that connect to the admin port.
@@ -43,10 +59,12 @@ pub(crate) struct PeerService {
     accepted_count: AtomicUsize,
     connection_permits: Arc<Semaphore>,
     delay: Delay,
+    pollers: Arc<WorkerPollers>,
 }
 
 impl PeerService {
-    pub(crate) fn new(context: &NodeContext, compute: Compute, client: Arc<PeerClient>) -> Self {
+    pub(crate) fn new(context: &NodeContext, compute: Compute, client: NodePeerClient) -> Self {
+        let NodePeerClient { client, pollers } = client;
         let runtimes = context.transport.workers().list_runtimes();
         let connection_limit = context.transport.descriptor_budget().peer_connections;
         Self {
@@ -56,6 +74,7 @@ impl PeerService {
             accepted_count: AtomicUsize::new(0),
             connection_permits: Arc::new(Semaphore::new(connection_limit)),
             delay: Delay::without_rounding(context.cluster.injection.peer_delay),
+            pollers,
         }
     }
 
@@ -83,7 +102,8 @@ impl PeerService {
         let runtime = self.runtimes[worker_index].clone();
         let serve = async move {
             connection.get_mut().move_to_current_runtime().ok();
-            let connection = FramedPeer::new(connection, permit).with_delay(&self.delay);
+            let connection =
+                FramedPeer::new(connection, permit, self.pollers.clone()).with_delay(&self.delay);
             let result = self.server.serve_connection(Box::new(connection), worker_index).await;
             tracing::debug!(?result, "a peer's connection ended");
         };

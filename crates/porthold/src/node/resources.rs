@@ -63,13 +63,7 @@ fn choose_thread_count(cluster: &ClusterConfig, node: &NodeConfig, cpu_count: us
         // The runtime cannot grow at a takeover. See `journal/design/chaos.md`.
         Role::Replica if node.candidate => 8,
         // The other roles and the clients need half of the CPUs. See `journal/design/other-workloads.md`.
-        Role::Replica => {
-            let thread_count = ((cpu_count / 2).max(4) / peer_count).clamp(1, 4);
-            // With peer reads, replicas do the page nodes' work too. See `journal/design/peer-reads.md`.
-            let has_second_thread =
-                cluster.settings.peer_reads && 2 * peer_count <= cpu_count * 3 / 4;
-            thread_count.max(if has_second_thread { 2 } else { 1 })
-        }
+        Role::Replica => ((cpu_count / 2).max(4) / peer_count).clamp(1, 4),
         Role::Page => (8 / peer_count).max(2),
         // The first serves only appends and Raft.
         Role::Log => 3,
@@ -122,20 +116,9 @@ mod tests {
         for (replica_count, cpu_count, expected) in [(1, 4, 4), (4, 32, 4), (8, 32, 2), (12, 32, 1)]
         {
             let spec = ClusterSpec { replica_count, ..ClusterSpec::default() };
-            let mut cluster = spec.build_placeholder_config(Default::default()).unwrap();
-            cluster.settings.peer_reads = false;
-            let replica = cluster.find_node("replica-0").unwrap();
-            assert_eq!(choose_thread_count(&cluster, replica, cpu_count), expected);
-        }
-    }
-
-    #[test]
-    fn replicas_with_peer_reads_have_two_threads_while_those_fit_in_three_quarters_of_the_cpus() {
-        for (replica_count, expected) in [(4, 4), (8, 2), (12, 2), (13, 1)] {
-            let spec = ClusterSpec { replica_count, ..ClusterSpec::default() };
             let cluster = spec.build_placeholder_config(Default::default()).unwrap();
             let replica = cluster.find_node("replica-0").unwrap();
-            assert_eq!(choose_thread_count(&cluster, replica, 32), expected);
+            assert_eq!(choose_thread_count(&cluster, replica, cpu_count), expected);
         }
     }
 
