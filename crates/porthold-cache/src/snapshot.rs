@@ -278,11 +278,9 @@ impl<'a> Snapshot<'a> {
         let frames = &context.frames;
         let capacity = u64::from(frames.get_frame_limit());
         let is_hit = |page| frames.is_hit(page);
+        let refresh_page = |page| frames.get_reader().read(page, self.lsn, 0, &mut []).is_some();
         // A page that a peer keeps is loaded by that peer, which finds the same extents dense.
-        let refresh_page = |page| {
-            frames.get_reader().read(page, self.lsn, 0, &mut []).is_some()
-                || context.copy_sources.keeps_page(page)
-        };
+        let is_kept_elsewhere = |page| context.copy_sources.keeps_page(page);
         let is_overloaded = || state.lock().loads.congestion.are_fetches_late(Duration::ZERO);
         let scan_pages;
         let mut extent_pages = Vec::new();
@@ -291,8 +289,13 @@ impl<'a> Snapshot<'a> {
             // Pages read ahead must stay resident until the scan reaches them.
             scan_pages = scans.observe_read(first..=last, capacity / 32, is_hit);
             if scan_pages.is_none() && reads_ahead {
-                extent_pages =
-                    extents.observe_miss(first..=last, capacity, is_overloaded, refresh_page);
+                extent_pages = extents.observe_miss(
+                    first..=last,
+                    capacity,
+                    is_overloaded,
+                    refresh_page,
+                    is_kept_elsewhere,
+                );
             }
         }
         let is_scan = scan_pages.is_some();

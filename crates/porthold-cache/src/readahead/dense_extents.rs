@@ -61,14 +61,16 @@ impl ExtentDetector {
 
     /// Records one read that missed `pages` and is not part of a scan. If its extent is dense, returns
     /// the extent's other pages that are not resident, unless the page service `is_overloaded`.
-    /// `refresh_page` returns whether a page needs no load and marks it as read, so that the extent's
-    /// pages are next evicted together.
+    /// `refresh_page` returns whether a page is resident and marks it as read, so that the extent's
+    /// pages are next evicted together. `is_kept_elsewhere` returns whether a copy source keeps a page,
+    /// which is then loaded there.
     pub(crate) fn observe_miss(
         &mut self,
         pages: RangeInclusive<u64>,
         capacity_pages: u64,
         is_overloaded: impl FnOnce() -> bool,
         mut refresh_page: impl FnMut(PageId) -> bool,
+        is_kept_elsewhere: impl Fn(PageId) -> bool,
     ) -> Vec<PageId> {
         let used_pages = self.requested_pages + self.inherited_pages;
         if used_pages + EXTENT_PAGES > MAX_REQUESTED_PAGES.min(capacity_pages / 4 * 3) {
@@ -85,6 +87,9 @@ impl ExtentDetector {
             *extent = Extent { index, window_end, ..Extent::default() };
         } else if extent.index != index {
             return Vec::new();
+        } else if extent.was_loaded && is_kept_elsewhere(PageId(missed_page)) {
+            // The page was never requested, so its miss shows no eviction.
+            return Vec::new();
         }
         extent.missed_groups |= 1 << (missed_page % EXTENT_PAGES / GROUP_PAGES);
         extent.is_unordered |= missed_page < extent.missed_page;
@@ -97,7 +102,9 @@ impl ExtentDetector {
         }
         let requested: Vec<_> = (0..EXTENT_PAGES)
             .map(|offset| PageId(index * EXTENT_PAGES + offset))
-            .filter(|&page| !pages.contains(&page.0) && !refresh_page(page))
+            .filter(|&page| {
+                !pages.contains(&page.0) && !refresh_page(page) && !is_kept_elsewhere(page)
+            })
             .collect();
         self.requested_pages += MIN_REQUEST_COST.max(requested.len() as u64);
         self.loaded_pages += requested.len() as u64;
@@ -105,5 +112,23 @@ impl ExtentDetector {
         let window_end = self.loaded_pages + 2 * capacity_pages;
         *extent = Extent { missed_groups: 0, window_end, was_loaded: true, ..*extent };
         requested
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn misses_of_pages_that_are_kept_elsewhere_do_not_rescan_a_loaded_extent() {
+        let (mut detector, mut lookup_count) = (ExtentDetector::new(), 0);
+        for page in (0..256).map(|index| index * 211 % EXTENT_PAGES) {
+            let refresh_page = |_| {
+                lookup_count += 1;
+                false
+            };
+            detector.observe_miss(page..=page, 1 << 20, || false, refresh_page, |_| true);
+        }
+        assert_eq!(lookup_count, EXTENT_PAGES - 1);
     }
 }
