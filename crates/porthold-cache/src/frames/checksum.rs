@@ -13,6 +13,8 @@ use crate::memory::Region;
 
 /// The smallest page size.
 const BLOCK_BYTES: usize = 64;
+/// What one step of [`hash_range`] reads.
+const LANE_BYTES: usize = 16;
 /// The generator of CRC-64/NVME, without its highest term. As in a CRC, bit 63 is the constant term.
 const POLYNOMIAL: u64 = 0x9A6C_9329_AC4B_C9B5;
 const ONE: u64 = 1 << 63;
@@ -47,6 +49,26 @@ fn multiply_polynomials(first: u64, mut second: u64) -> u64 {
         second = multiply_by_x(second);
     }
     product
+}
+
+/// Returns the product of `first` and `second` modulo the generator.
+#[inline]
+fn compute_product(first: u64, second: u64) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(product) = clmul::try_multiply(first, second) {
+        return product;
+    }
+    multiply_polynomials(first, second)
+}
+
+/// Returns the CRC of `bytes`, which are whole lanes, plus a term that depends only on their length.
+#[inline]
+fn hash_range(bytes: &[u8]) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(crc) = clmul::try_hash_lanes(bytes) {
+        return crc;
+    }
+    crc64_nvme(bytes)
 }
 
 /// Computes the CRC of a whole image.
@@ -159,11 +181,83 @@ mod avx2 {
     }
 }
 
+/// Replay hashes about 100 bytes twice for each change, for which `crc-fast` spends longer on its set-up.
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+mod clmul {
+    use std::arch::x86_64::{_mm_clmulepi64_si128, _mm_cvtsi64_si128};
+
+    use super::{LANE_BYTES, ONE, POLYNOMIAL, multiply_by_power, multiply_by_x};
+
+    /// Above this length `crc-fast` is faster.
+    const MAX_BYTES: usize = 512;
+    /// x^128 divided by the generator, without its highest term.
+    const BARRETT_FACTOR: u64 = {
+        let (mut quotient, mut remainder, mut bit_index) = (0, POLYNOMIAL, 0);
+        while bit_index < u64::BITS {
+            quotient |= (remainder & 1) << bit_index;
+            remainder = multiply_by_x(remainder);
+            bit_index += 1;
+        }
+        quotient
+    };
+    /// Factors for [`multiply_with_x`] that multiply by x^192 and x^128.
+    const FACTOR_192: u64 = multiply_by_power(ONE, 191);
+    const FACTOR_128: u64 = multiply_by_power(ONE, 127);
+
+    #[inline]
+    pub(super) fn try_multiply(first: u64, second: u64) -> Option<u64> {
+        // SAFETY: the processor has the feature.
+        is_x86_feature_detected!("pclmulqdq").then(|| unsafe { multiply_modulo(first, second) })
+    }
+
+    #[inline]
+    pub(super) fn try_hash_lanes(bytes: &[u8]) -> Option<u64> {
+        let is_supported = bytes.len() <= MAX_BYTES && is_x86_feature_detected!("pclmulqdq");
+        // SAFETY: the processor has the feature.
+        is_supported.then(|| unsafe { hash_lanes(bytes.as_chunks().0) })
+    }
+
+    /// Returns `first` times `second` times x. Bit 127 is the constant term.
+    #[target_feature(enable = "pclmulqdq")]
+    #[inline]
+    fn multiply_with_x(first: u64, second: u64) -> u128 {
+        let (first, second) = (_mm_cvtsi64_si128(first as i64), _mm_cvtsi64_si128(second as i64));
+        bytemuck::cast(_mm_clmulepi64_si128::<0>(first, second))
+    }
+
+    /// Returns `value` modulo the generator.
+    #[target_feature(enable = "pclmulqdq")]
+    #[inline]
+    fn reduce_polynomial(value: u128) -> u64 {
+        let high_terms = value as u64;
+        let quotient = high_terms ^ (multiply_with_x(high_terms, BARRETT_FACTOR) << 1) as u64;
+        ((value ^ multiply_with_x(quotient, POLYNOMIAL) << 1) >> 64) as u64
+    }
+
+    #[target_feature(enable = "pclmulqdq")]
+    fn multiply_modulo(first: u64, second: u64) -> u64 {
+        reduce_polynomial(multiply_with_x(first, second) << 1)
+    }
+
+    /// Returns the CRC of `lanes` without its initial and final inversions.
+    #[target_feature(enable = "pclmulqdq")]
+    fn hash_lanes(lanes: &[[u8; LANE_BYTES]]) -> u64 {
+        let mut sum = 0;
+        for lane in lanes {
+            sum = multiply_with_x(sum as u64, FACTOR_192)
+                ^ multiply_with_x((sum >> 64) as u64, FACTOR_128)
+                ^ u128::from_le_bytes(*lane);
+        }
+        reduce_polynomial(multiply_with_x(sum as u64, FACTOR_128) ^ sum >> 64)
+    }
+}
+
 /// Follows the [`hash_image`] of an image that is changed one range at a time.
 pub(super) struct ImageHash {
     /// Of the image before any write to `open_range`.
     image_crc: u64,
-    /// It ends with a block.
+    /// It starts with a lane and ends with a block.
     open_range: Range<usize>,
     /// Of `open_range` before any write to it.
     range_crc: u64,
@@ -177,8 +271,9 @@ impl ImageHash {
     /// Ends the writes to the open range, and opens `range`.
     pub(super) fn open_range(&mut self, image: &[u8], range: Range<usize>) {
         self.close_range(image);
-        self.open_range = range.start..range.end.next_multiple_of(BLOCK_BYTES);
-        self.range_crc = crc64_nvme(&image[self.open_range.clone()]);
+        let start = range.start - range.start % LANE_BYTES;
+        self.open_range = start..range.end.next_multiple_of(BLOCK_BYTES);
+        self.range_crc = hash_range(&image[self.open_range.clone()]);
     }
 
     /// Ends the writes to the open range, and returns the hash of `image`.
@@ -189,10 +284,10 @@ impl ImageHash {
             return self.image_crc;
         }
         let mut block_count = (image.len() - range.end) / BLOCK_BYTES;
-        let mut difference = self.range_crc ^ crc64_nvme(&image[range]);
+        let mut difference = self.range_crc ^ hash_range(&image[range]);
         while block_count > 0 {
             let step_count = block_count.min(BLOCK_FACTORS.len() - 1);
-            difference = multiply_polynomials(difference, BLOCK_FACTORS[step_count]);
+            difference = compute_product(difference, BLOCK_FACTORS[step_count]);
             block_count -= step_count;
         }
         self.image_crc ^= difference;
@@ -234,6 +329,20 @@ mod tests {
             region.copy_optimistically(0, &mut stored);
             assert_eq!(crc, expected, "length={length}");
             assert!(crc.is_none() || stored == [image, &[0]].concat(), "length={length}");
+        }
+    }
+
+    #[test]
+    fn short_ranges_and_products_agree_with_the_portable_functions() {
+        let words = Vec::from_iter((0..256).map(|index| xxh3_64_with_seed(&[], index)));
+        for pair in words.windows(2) {
+            assert_eq!(compute_product(pair[0], pair[1]), multiply_polynomials(pair[0], pair[1]));
+        }
+        let bytes: &[u8] = bytemuck::cast_slice(&words);
+        for length in (0..=1024).step_by(LANE_BYTES) {
+            let (old, new) = (&bytes[1..][..length], &bytes[1000..][..length]);
+            let expected = crc64_nvme(old) ^ crc64_nvme(new);
+            assert_eq!(hash_range(old) ^ hash_range(new), expected, "length={length}");
         }
     }
 

@@ -1,13 +1,15 @@
 //! The log tail: the most recent page records, in a ring, chained by a hash of the page.
 
 use bytemuck::{Pod, Zeroable};
-use porthold_core::{Lsn, PageId};
+use porthold_core::{Lsn, PageId, prefetch_line_for_write};
 
 use crate::hash::{hash_for_sample, hash_to_index};
 use crate::memory::PrefaultedArray;
 
 /// Ring bytes for each hash bucket: about one typical entry.
 const BYTES_PER_BUCKET: usize = 128;
+/// How far ahead of its end the ring is loaded. A lap has evicted it from every CPU cache.
+const PREFETCH_DISTANCE: usize = 2048;
 const HEADER_BYTES: usize = size_of::<EntryHeader>();
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -139,6 +141,9 @@ impl LogTail {
         };
         let output =
             &mut self.buffer[(self.end_position % self.ring_bytes) as usize..][..entry_bytes];
+        for offset in [PREFETCH_DISTANCE, PREFETCH_DISTANCE + 64] {
+            prefetch_line_for_write(output.as_ptr().wrapping_add(offset));
+        }
         output[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
         output[HEADER_BYTES..].copy_from_slice(entry.record);
         self.end_position += entry_bytes as u64;
