@@ -106,17 +106,21 @@ impl ConnectionPool {
         group.idle.push_back(connection_index);
     }
 
-    /// Closes a connection, wakes its task and returns its unanswered commands.
-    pub fn close_socket(&mut self, connection_index: usize) -> VecDeque<Pending> {
+    /// Ends the use of a connection and wakes its task. Returns its socket and its unanswered commands.
+    pub fn detach_socket(
+        &mut self,
+        connection_index: usize,
+    ) -> (Option<Stream>, VecDeque<Pending>) {
         let connection = &mut self.connections[connection_index];
-        if let Some((_, waker)) = connection.socket.take() {
+        let (stream, waker) = connection.socket.take().unzip();
+        if let Some(waker) = waker {
             waker.wake();
         }
         connection.output.clear();
         let group = &mut self.groups[connection.group_index];
         group.open.retain(|&index| index != connection_index);
         group.idle.retain(|&index| index != connection_index);
-        std::mem::take(&mut connection.pending)
+        (stream, std::mem::take(&mut connection.pending))
     }
 
     /// Sends the command that `encode_command` writes to a connected compute.

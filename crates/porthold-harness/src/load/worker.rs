@@ -162,8 +162,11 @@ async fn run_connection(worker: Rc<RefCell<Worker>>, index: usize, permits: Rc<[
     }
     let state = worker.borrow().state.clone();
     let compute_index = worker.borrow().pool.get_compute_index(index);
+    let mut failed_stream = None;
     loop {
         let permit = permits[compute_index].acquire().await;
+        // Closing thousands of sockets at once would delay the replies on every other connection.
+        drop(failed_stream.take());
         let attempt = tokio::time::timeout(HANDSHAKE_TIMEOUT, open_stream(&state, compute_index));
         let Ok(Ok(stream)) = attempt.await else {
             tokio::time::sleep(RECONNECT_DELAY).await;
@@ -179,7 +182,7 @@ async fn run_connection(worker: Rc<RefCell<Worker>>, index: usize, permits: Rc<[
             })
         })
         .await;
-        worker.borrow_mut().close_connection(index, Failure::Disconnected);
+        failed_stream = worker.borrow_mut().end_connection(index, Failure::Disconnected);
     }
 }
 
@@ -245,7 +248,7 @@ impl Worker {
         if now_us >= self.next_sweep_us {
             self.next_sweep_us = now_us + SWEEP_INTERVAL_US;
             for index in self.pool.list_unresponsive(now_us) {
-                self.close_connection(index, Failure::ClientTimeout);
+                self.end_connection(index, Failure::ClientTimeout);
             }
         }
         if now_us >= self.next_flush_us {
@@ -338,15 +341,18 @@ impl Worker {
         Ok(())
     }
 
-    fn close_connection(&mut self, index: usize, failure: Failure) {
+    /// Resends the connection's commands, and returns its socket.
+    fn end_connection(&mut self, index: usize, failure: Failure) -> Option<Stream> {
         let now_us = self.state.clock.get_real_us();
         let compute_index = self.pool.get_compute_index(index);
-        for pending in self.pool.close_socket(index) {
+        let (stream, commands) = self.pool.detach_socket(index);
+        for pending in commands {
             match pending.key {
                 OperationKey::Query(key) => self.retry_query(key, compute_index, failure, now_us),
                 OperationKey::Commit(key) => self.handle_open_outcome(key, failure, now_us),
             }
         }
+        stream
     }
 }
 
