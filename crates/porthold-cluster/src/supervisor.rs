@@ -72,6 +72,7 @@ pub async fn run_supervisor(
         executable,
         children: BTreeMap::new(),
         ports: BTreeMap::new(),
+        discarded_directories: Vec::new(),
     };
     let result =
         supervisor.serve_requests(&get_socket_path(&lock)).await.describe("supervise", directory);
@@ -98,6 +99,8 @@ struct Supervisor {
     /// Unreaped children only.
     children: BTreeMap<String, Child>,
     ports: BTreeMap<String, Reservations>,
+    /// What the current request deletes once it has started its nodes.
+    discarded_directories: Vec<PathBuf>,
 }
 
 impl Supervisor {
@@ -143,7 +146,11 @@ impl Supervisor {
     ) -> io::Result<Operation> {
         let (Request { operation, nodes }, mut stream) = reception?;
         self.reap_children();
-        let reply = self.execute_operation(operation, &nodes).map(|()| self.list_processes());
+        let mut result = self.execute_operation(operation, &nodes);
+        for path in self.discarded_directories.drain(..) {
+            result = result.and(remove_directory(&path));
+        }
+        let reply = result.map(|()| self.list_processes());
         let _ =
             tokio::time::timeout(CLIENT_TIMEOUT, stream.write_all(&serde_json::to_vec(&reply)?))
                 .await;
@@ -207,8 +214,7 @@ impl Supervisor {
             let is_cold = is_cold && node.role.is_compute();
             // The node discards its cached pages itself, and keeps their memory.
             if is_cold {
-                self.layout.check_node_directory(&self.config, node)?;
-                remove_directory(&self.layout.node_directory(&node.name))?;
+                self.discard_directory(node)?;
             }
             if self.config.find_node(&node.name).is_none() {
                 self.config.nodes.push(node.clone());
@@ -235,6 +241,19 @@ impl Supervisor {
             tracing::info!(node = node.name, pid = child.id(), "started");
             self.children.insert(node.name.clone(), child);
         }
+        Ok(())
+    }
+
+    /// Moves the directory of `node` away. Deleting it takes milliseconds, which would delay every later start.
+    fn discard_directory(&mut self, node: &NodeConfig) -> Result<()> {
+        self.layout.check_node_directory(&self.config, node)?;
+        let path = self.layout.node_directory(&node.name);
+        let name = format!("discarded-{}", node.name);
+        let target = self.layout.log_directory().join(name);
+        if fs::rename(&path, &target).is_err() {
+            remove_directory(&path)?;
+        }
+        self.discarded_directories.push(target);
         Ok(())
     }
 
