@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 
 use crate::Workers;
+use crate::server::count_background_threads;
 
 /// Standard streams, listeners, locks, the cache's file, the main runtime, and short-lived files.
 const FIXED_COUNT: usize = 32;
@@ -92,12 +93,14 @@ impl DescriptorBudget {
             Role::Log => worker_count * log_count.saturating_sub(1),
             Role::Page => 0,
         };
+        let background_thread_count =
+            if role == Role::Log { count_background_threads(worker_count) } else { 0 };
         let reserved_count = FIXED_COUNT
             + 3 * watcher_count
             + log_end_count
             + COUNT_PER_LOG_NODE * log_count
             + if role.is_compute() { RELAY_PARENT_COUNT } else { 0 }
-            + COUNT_PER_WORKER * worker_count
+            + COUNT_PER_WORKER * (worker_count + background_thread_count)
             + COUNT_PER_READ_CONNECTION * read_connection_count;
         let required_count = reserved_count + MIN_SHARED_COUNT;
         if limit < required_count {

@@ -1,5 +1,6 @@
 //! The server side of the connections between nodes.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Weak};
@@ -8,9 +9,10 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{Stream, StreamExt};
 use porthold_core::metrics::Registry;
-use porthold_core::{Error, Result};
+use porthold_core::{Error, Result, unpin_thread};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_stream::wrappers::{ReceiverStream, UnboundedReceiverStream};
@@ -32,7 +34,7 @@ use crate::negotiation::negotiate_version;
 use crate::transport::{MAX_FRAME_BYTES, WINDOW_BYTES};
 use crate::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, DescriptorBudget,
-    Listener, MemoryLimits, PeerKind, TrafficClass, Transport,
+    Listener, MemoryLimits, PeerKind, TrafficClass, Transport, Workers,
 };
 use porthold_protocol::wire::clock_server::ClockServer;
 use porthold_protocol::wire::encode_status;
@@ -86,6 +88,46 @@ impl Default for ServerPort {
     }
 }
 
+/// The threads that take the connections of one [`TrafficClass`] from the worker that accepts them.
+#[derive(Clone, Default)]
+struct ClassServers {
+    urgent: Option<mpsc::UnboundedSender<PeerStream>>,
+    /// The first takes the next connection.
+    background: VecDeque<mpsc::UnboundedSender<PeerStream>>,
+}
+
+impl ClassServers {
+    /// Passes `stream` to a thread for its `class`, or returns it if there is none.
+    fn route_stream(&mut self, stream: PeerStream, class: TrafficClass) -> Option<PeerStream> {
+        let server = match class {
+            TrafficClass::Urgent => self.urgent.as_ref(),
+            TrafficClass::Background if !self.background.is_empty() => {
+                self.background.rotate_left(1);
+                self.background.back()
+            }
+            _ => None,
+        };
+        let Some(server) = server else { return Some(stream) };
+        server.send(stream).ok();
+        None
+    }
+}
+
+/// Returns how many threads serve [`TrafficClass::Background`] beside `worker_count` workers.
+pub(crate) fn count_background_threads(worker_count: usize) -> usize {
+    worker_count.div_ceil(4)
+}
+
+fn start_background_threads(worker_count: usize) -> Result<Workers> {
+    let threads = Workers::start("background", count_background_threads(worker_count), &[])
+        .map_err(|error| Error::Unavailable(format!("cannot start a thread: {error}")))?;
+    // They inherit the CPU of the caller, which may be a pinned worker.
+    for runtime in threads.list_runtimes() {
+        runtime.spawn(async { unpin_thread() });
+    }
+    Ok(threads)
+}
+
 /// Refuses a call that [`Transport::serve`] accepted with the read-only token.
 ///
 /// # Errors
@@ -114,7 +156,7 @@ impl Transport {
     ///
     /// # Errors
     ///
-    /// [`Error::Unavailable`] if the server stops.
+    /// [`Error::Unavailable`] if the server stops, or cannot start a thread.
     pub async fn serve(
         &self,
         listener: TcpListener,
@@ -125,33 +167,38 @@ impl Transport {
         let (mut servers, mut senders) = (JoinSet::new(), Vec::new());
         let routes = routes.add_service(ClockServer::new(ClockService));
         let mut runtimes = self.workers().list_runtimes();
-        // The connection table bounds this queue.
-        let mut reserved_worker = None;
-        if self.port.has_urgent_priority && runtimes.len() > 1 {
+        let mut start_class_server = |runtime: &Handle| {
+            // The connection table bounds this queue.
             let (sender, streams) = mpsc::unbounded_channel();
             let streams = UnboundedReceiverStream::new(streams).map(|mut stream: PeerStream| {
                 stream.move_to_current_runtime().ok();
                 stream
             });
             let server = self.clone().serve_streams(streams, routes.clone(), Vec::new());
-            servers.spawn_on(server, &runtimes.remove(0));
-            reserved_worker = Some(sender);
+            servers.spawn_on(server, runtime);
+            sender
+        };
+        let mut class_servers = ClassServers::default();
+        let _background_threads;
+        if self.port.has_urgent_priority {
+            _background_threads = start_background_threads(runtimes.len())?;
+            let background_runtimes = _background_threads.list_runtimes();
+            class_servers.background =
+                background_runtimes.iter().map(&mut start_class_server).collect();
+            if runtimes.len() > 1 {
+                class_servers.urgent = Some(start_class_server(&runtimes.remove(0)));
+            }
         }
         for runtime in runtimes {
             let (sender, sockets) = mpsc::channel(ARRIVAL_QUEUE_LENGTH);
-            let (transport, reserved_worker) = (self.clone(), reserved_worker.clone());
+            let (transport, mut class_servers) = (self.clone(), class_servers.clone());
             // The listener bounds the handshakes. A second bound would queue peers behind silent ones.
             let streams = ReceiverStream::new(sockets)
                 .map(move |(socket, permit)| transport.clone().accept_peer(socket, permit))
                 .buffer_unordered(usize::MAX)
                 .filter_map(move |accepted| {
-                    std::future::ready(match (accepted, &reserved_worker) {
-                        (Ok((stream, TrafficClass::Urgent)), Some(worker)) => {
-                            worker.send(stream).ok();
-                            None
-                        }
-                        (accepted, _) => accepted.ok().map(|(stream, _)| stream),
-                    })
+                    let route = |(stream, class)| class_servers.route_stream(stream, class);
+                    std::future::ready(accepted.ok().and_then(route))
                 });
             let server = self.clone().serve_streams(streams, routes.clone(), framed.clone());
             servers.spawn_on(server, &runtime);
@@ -223,8 +270,10 @@ impl Transport {
         let peer = stream.describe_client();
         permit.record_versions(&peer, negotiate_version(&mut stream, &peer).await?);
         let first_byte = stream.read_u8().await?;
-        if first_byte == TrafficClass::Urgent as u8 {
-            return Ok((stream, TrafficClass::Urgent));
+        for class in [TrafficClass::Urgent, TrafficClass::Background] {
+            if first_byte == class as u8 {
+                return Ok((stream, class));
+            }
         }
         stream.first_byte = Some(first_byte);
         Ok((stream, TrafficClass::Standard))

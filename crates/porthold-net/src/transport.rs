@@ -25,6 +25,8 @@ use crate::{Credentials, DescriptorBudget, Workers};
 pub(crate) const WINDOW_BYTES: u32 = 16 << 20;
 /// It allows about 200 MB/s at a round trip of 2 ms, and queues for 4 ms at 1 Gbit/s.
 const BACKGROUND_WINDOW_BYTES: u32 = 512 << 10;
+/// The first protocol version in which a server accepts the marker of [`TrafficClass::Background`].
+const BACKGROUND_MARKER_VERSION: u32 = 8;
 /// For a call on behalf of a read-only client, whose replies the node holds. It is HTTP/2's initial window.
 const READ_ONLY_WINDOW_BYTES: u32 = 65_535;
 /// A receiver sees only whole frames, so a larger one would hide progress. A fragment of 64 KiB fits.
@@ -65,15 +67,27 @@ impl Interceptor for Authorization {
 
 /// The priority that a client asks for on a gRPC connection.
 ///
-/// If it is `Urgent`, the client sends the discriminant before the HTTP/2 preface.
+/// Unless it is `Standard`, the client sends the discriminant before the HTTP/2 preface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
     /// Appends, Raft and status calls, which the reserved worker serves if the node has one.
     Urgent = 1,
-    /// Subscriptions, page sets and every other call.
+    /// Subscriptions and every other call.
     Standard = 2,
-    /// Rebuilds, whose small window keeps them from filling the queue of a link.
+    /// Rebuilds and page sets, whose small window keeps them from filling the queue of a link. A log
+    /// node serves them off its workers.
     Background = 3,
+}
+
+impl TrafficClass {
+    /// Returns whether a client sends the discriminant on a connection of protocol `version`.
+    fn has_marker(self, version: u32) -> bool {
+        match self {
+            Self::Urgent => true,
+            Self::Standard => false,
+            Self::Background => version >= BACKGROUND_MARKER_VERSION,
+        }
+    }
 }
 
 /// Opens and accepts every gRPC connection of one process. Clones share their state.
@@ -106,7 +120,7 @@ impl Transport {
     }
 
     /// Makes [`Self::serve`] put [`TrafficClass::Urgent`] first: the first of several workers serves
-    /// nothing else.
+    /// nothing else. [`TrafficClass::Background`] gets threads of its own.
     pub fn with_urgent_priority(mut self) -> Self {
         self.port.has_urgent_priority = true;
         self
@@ -177,7 +191,7 @@ impl Transport {
             let (transport, address) = (transport.clone(), address.clone());
             async move {
                 let mut stream = transport.connect_peer(&address, CONNECT_TIMEOUT).await?;
-                if class == TrafficClass::Urgent {
+                if class.has_marker(stream.get_version()) {
                     stream.write_u8(class as u8).await?;
                 }
                 io::Result::Ok(TokioIo::new(KeepaliveStream::new(stream)))

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use porthold_net::{Channel, TrafficClass, Transport, Workers};
+use porthold_protocol::version::{PROTOCOL_VERSIONS, raise_cluster_version};
 use porthold_protocol::wire::page_listing_client::PageListingClient;
 use porthold_protocol::wire::page_listing_server::{PageListing, PageListingServer};
 use porthold_protocol::wire::{ListPagesReply, ListPagesRequest};
@@ -14,6 +15,8 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// The answer of a thread that serves [`TrafficClass::Background`].
+const BACKGROUND_INDEX: u64 = u64::MAX;
 
 /// Answers with the index of the worker that served the call.
 #[derive(Default)]
@@ -26,7 +29,10 @@ impl PageListing for CallCounter {
         _: Request<ListPagesRequest>,
     ) -> Result<Response<ListPagesReply>, Status> {
         self.0.fetch_add(1, Ordering::SeqCst);
-        let pages = vec![Workers::get_current_index() as u64];
+        let pages = match std::thread::current().name() {
+            Some(name) if name.starts_with("background") => vec![BACKGROUND_INDEX],
+            _ => vec![Workers::get_current_index() as u64],
+        };
         Ok(Response::new(ListPagesReply { pages, ..ListPagesReply::default() }))
     }
 }
@@ -106,4 +112,25 @@ async fn reserves_the_first_worker_for_urgent_connections() {
             assert_eq!(reply.pages == [0], class == TrafficClass::Urgent, "{class:?}: {reply:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn serves_background_connections_off_the_workers_once_the_version_has_their_marker() {
+    let workers = Workers::start("test", 1, &[]).unwrap();
+    let transport = Transport::default().with_workers(workers);
+    let (ordinary_address, _) = start_server(transport.clone()).await;
+    let (address, _) = start_server(transport.with_urgent_priority()).await;
+    let find_thread = async |class, address| {
+        let channel = Transport::default().connect_as(class, address).unwrap();
+        call_until_success(&channel).await;
+        let mut client = PageListingClient::new(channel);
+        client.list_pages(ListPagesRequest::default()).await.unwrap().into_inner().pages[0]
+    };
+    if PROTOCOL_VERSIONS.min < 8 {
+        assert_eq!(find_thread(TrafficClass::Background, &address).await, 0);
+    }
+    raise_cluster_version(PROTOCOL_VERSIONS.max);
+    assert_eq!(find_thread(TrafficClass::Background, &address).await, BACKGROUND_INDEX);
+    assert_eq!(find_thread(TrafficClass::Standard, &address).await, 0);
+    assert_eq!(find_thread(TrafficClass::Background, &ordinary_address).await, 0);
 }

@@ -151,8 +151,12 @@ impl Nodes {
         mut request: Packet<LogRequest>,
     ) -> Result<Answer<Reply>> {
         let (sent_at, is_write) = (Instant::now(), request.0.method() == LogMethod::Write);
-        // Invariant 14: a relay needs a status before it can take subscribers off the log.
-        let is_urgent = is_write || request.0.method() == LogMethod::ReadStatus;
+        let class = match request.0.method() {
+            // Invariant 14: a relay needs a status before it can take subscribers off the log.
+            LogMethod::Write | LogMethod::ReadStatus => TrafficClass::Urgent,
+            LogMethod::ReadChangedPages => TrafficClass::Background,
+            _ => TrafficClass::Standard,
+        };
         request.0.observation = Some(self.observation.encode());
         request.0.parameters = Some(self.cluster.format_parameters());
         request.0.incarnation = Some(self.cluster.get_incarnation().0);
@@ -160,7 +164,6 @@ impl Nodes {
         requests.try_send(request).expect("the channel is new");
         let mut fragments =
             tonic::Request::new(split_call_packets(self.cluster.database, receiver, is_write));
-        let class = if is_urgent { TrafficClass::Urgent } else { TrafficClass::Standard };
         if self.is_forwarded(route) {
             fragments.metadata_mut().insert(FORWARD_HEADER, u16::from(is_write).into());
         }
