@@ -184,6 +184,12 @@ impl Entry {
                 }
                 self.wait_timer.start_records_wait(now);
             }
+            Request::DelayedRecords { request, .. } => {
+                // Invariant 14: a retry does not join a queue that would outlast it.
+                let wait = context.sources.get_records().estimate_wait(request.priority);
+                refuse_if(context, wait > request.deadline - now)?;
+                self.wait_timer.start_records_wait(now);
+            }
             Request::Completion => {}
         }
         Ok(())

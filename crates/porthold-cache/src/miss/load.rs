@@ -12,6 +12,7 @@ use porthold_core::{
     Error, ImageRequest, Lsn, PageChanges, PageChangesRequest, PageId, PageImage, PageRequest,
     Priority, Redo, Result,
 };
+use porthold_routing::ErrorClass;
 use tokio::time::Instant;
 
 use super::base::{Base, BaseOrigin, detach_bytes};
@@ -25,6 +26,9 @@ use crate::read_source::ReadSource;
 use crate::source::{Candidates, CopyOutcome, PageCopy, SourceIndex};
 
 const INVALID_REPLY_DELAY: Duration = Duration::from_millis(20);
+/// The delay after a load's first failed log read, and how many further failures double it.
+const LOG_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_LOG_RETRY_DOUBLINGS: u8 = 4;
 
 pub(crate) struct Fetch {
     pub(crate) request: ImageRequest,
@@ -46,6 +50,11 @@ pub(crate) enum Request {
         send_at: Instant,
     },
     Records(PageChangesRequest),
+    /// As `Records`, but delayed because the last log read failed.
+    DelayedRecords {
+        request: PageChangesRequest,
+        send_at: Instant,
+    },
     /// The load needs no source, and is completed once the lock is released.
     Completion,
 }
@@ -108,6 +117,7 @@ pub(crate) struct Load {
     base: BaseState,
     log_records: RecordsState,
     may_read_log: bool,
+    failed_log_read_count: u8,
     candidates: Candidates,
     /// A copy that ends below this is of no use.
     min_copy_lsn: Lsn,
@@ -127,6 +137,7 @@ impl Load {
             base: BaseState::Missing,
             log_records: RecordsState::Missing,
             may_read_log: context.can_read_log(),
+            failed_log_read_count: 0,
             candidates: Candidates::default(),
             min_copy_lsn: lsn,
         }
@@ -246,8 +257,20 @@ impl Load {
             }
             _ => return None,
         };
+        Some(self.request_records(after_lsn, now))
+    }
+
+    fn request_records(&mut self, after_lsn: Lsn, now: Instant) -> Request {
         self.log_records = RecordsState::Requested { after_lsn };
-        Some(Request::Records(plan.create_log_request(after_lsn, now)))
+        let Some(doubling_count) = self.failed_log_read_count.checked_sub(1) else {
+            return Request::Records(self.plan.create_log_request(after_lsn, now));
+        };
+        let deadline = self.plan.options.deadline;
+        let backoff = LOG_RETRY_DELAY * (1 << doubling_count.min(MAX_LOG_RETRY_DOUBLINGS));
+        let delay = backoff.min((deadline - now) / 2).max(LOG_RETRY_DELAY);
+        let send_at = deadline.min(now + delay);
+        let request = self.plan.create_log_request(after_lsn, send_at);
+        Request::DelayedRecords { request, send_at }
     }
 
     #[inline(always)]
@@ -341,7 +364,7 @@ impl Load {
             }
             (Reply::Records(result), _, &RecordsState::Requested { after_lsn }) => {
                 let request = self.plan.create_log_request(after_lsn, now);
-                self.handle_records(context, request, result)?;
+                self.handle_records(context, request, result, now)?;
             }
             (Reply::Completion, ..) => {}
             _ => return Ok(false),
@@ -423,6 +446,7 @@ impl Load {
         context: &CacheContext,
         request: PageChangesRequest,
         result: Result<PageChanges>,
+        now: Instant,
     ) -> Result<()> {
         let origin = match &self.base {
             BaseState::Ready(base) => Some(base.origin),
@@ -448,15 +472,47 @@ impl Load {
                 return Err(Error::Overloaded { retry_after_ms: 100 });
             }
             Err(error) if request.priority == Priority::Prefetch => return Err(error),
-            _ => {
+            result => {
                 context.metrics.add(Counter::FailedLogReads, 1);
-                self.may_read_log = false;
+                self.handle_log_failure(context, result.err(), now)?;
+                if self.may_read_log {
+                    return Ok(());
+                }
             }
         }
         if let Some(BaseOrigin::CopySource(source)) = origin
             && !self.is_complete()
         {
             self.drop_copy(context, source, CopyOutcome::Old);
+        }
+        Ok(())
+    }
+
+    /// Chooses between another log read and the page service, after `error` or an invalid reply.
+    fn handle_log_failure(
+        &mut self,
+        context: &CacheContext,
+        error: Option<Error>,
+        now: Instant,
+    ) -> Result<()> {
+        let plan = &self.plan;
+        let applied_lsn = context.services.pages.get_applied_lsn(plan.page).or(plan.applied_lsn);
+        let service_lsn = applied_lsn.unwrap_or(plan.required_lsn);
+        match error {
+            Some(error @ Error::Timeout { .. }) if now >= plan.options.deadline => {
+                return Err(error);
+            }
+            // The source has repeated it as far as its budget allows (invariant 14).
+            Some(error @ Error::Overloaded { .. }) if !plan.may_catch_up(service_lsn, now) => {
+                return Err(error);
+            }
+            Some(error) if ErrorClass::from(&error) != ErrorClass::Transient => {
+                self.may_read_log = false;
+            }
+            // A source that validates no reply would give the same one again.
+            None if plan.may_catch_up(service_lsn, now) => self.may_read_log = false,
+            _ if service_lsn >= plan.required_lsn => self.may_read_log = false,
+            _ => self.failed_log_read_count = self.failed_log_read_count.saturating_add(1),
         }
         Ok(())
     }

@@ -12,6 +12,9 @@ use crate::eviction::Placement;
 use crate::history::History;
 use crate::read_options::ReadOptions;
 
+/// How fast a lagging page service is expected to apply the log at most.
+const CATCH_UP_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
+
 #[derive(Clone)]
 pub(crate) struct LoadPlan {
     pub(crate) page: PageId,
@@ -79,6 +82,12 @@ impl LoadPlan {
 
     pub(super) fn is_service_ready(&self) -> bool {
         self.applied_lsn.is_some_and(|applied_lsn| applied_lsn >= self.required_lsn)
+    }
+
+    /// Returns whether a page service at `service_lsn` could reach `required_lsn` by the deadline.
+    pub(super) fn may_catch_up(&self, service_lsn: Lsn, now: Instant) -> bool {
+        let lag_bytes = self.required_lsn.0.saturating_sub(service_lsn.0);
+        lag_bytes as f64 <= (self.options.deadline - now).as_secs_f64() * CATCH_UP_BYTES_PER_SECOND
     }
 
     pub(crate) fn is_fragment(&self, context: &CacheContext) -> bool {
@@ -163,9 +172,11 @@ impl LoadPlan {
     }
 
     pub(super) fn create_log_request(&self, after_lsn: Lsn, now: Instant) -> PageChangesRequest {
-        let ReadOptions { deadline, priority } = self.options;
-        // The last quarter of the time is left for waiting on the page service instead.
-        let deadline = deadline - (deadline - now) / 4;
+        let ReadOptions { mut deadline, priority } = self.options;
+        // The last quarter of the time is left for a fetch, if the page service may have caught up then.
+        if self.may_catch_up(self.applied_lsn.unwrap_or_default().max(after_lsn), now) {
+            deadline -= (deadline - now) / 4;
+        }
         PageChangesRequest {
             page: self.page,
             after_lsn,

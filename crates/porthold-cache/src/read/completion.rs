@@ -52,11 +52,10 @@ pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList)
                 records.push_request(context.sources.get_records(), &sinks.records, tag, request);
             }
             Request::DelayedImage { fetch, send_at } => {
-                let cache = cache.clone();
-                context.runtime.spawn(async move {
-                    sleep_until(send_at).await;
-                    send_requests(&cache, &mut smallvec![(tag, Request::Image(fetch))]);
-                });
+                send_delayed_request(cache, tag, Request::Image(fetch), send_at);
+            }
+            Request::DelayedRecords { request, send_at } => {
+                send_delayed_request(cache, tag, Request::Records(request), send_at);
             }
             Request::Completion => handle_batch(cache, &mut smallvec![(tag, Reply::Completion)]),
         }
@@ -64,6 +63,14 @@ pub(super) fn send_requests(cache: &Arc<CacheInner>, requests: &mut RequestList)
     copies.flush();
     images.flush();
     records.flush();
+}
+
+fn send_delayed_request(cache: &Arc<CacheInner>, tag: Tag, request: Request, send_at: Instant) {
+    let task_cache = cache.clone();
+    cache.context.runtime.spawn(async move {
+        sleep_until(send_at).await;
+        send_requests(&task_cache, &mut smallvec![(tag, request)]);
+    });
 }
 
 pub(super) fn handle_replies(cache: &Arc<CacheInner>, replies: impl Iterator<Item = (Tag, Reply)>) {

@@ -8,6 +8,7 @@ mod fetch_sharing;
 mod fixture;
 mod lineage;
 mod loads;
+mod long_lag;
 mod misuse;
 mod model;
 mod observers;
