@@ -154,6 +154,32 @@ impl CatchUp {
         Some(())
     }
 
+    /// Adds the `pages` of the interval that ends at the history's start. Returns `None` too if the history
+    /// has no memory for any of them.
+    async fn record_pages(&self, pages: PageSet) -> Option<()> {
+        let Err(pages) = self.run_step(|state| state.history.try_keep_page_set(pages)).await?
+        else {
+            return Some(());
+        };
+        let find_bytes = |state: &mut CacheState| state.history.find_truncation_bytes(pages.len());
+        let Some(max_bytes) = self.run_step(find_bytes).await? else {
+            let record = |state: &mut CacheState, pages: &[PageId]| {
+                state.history.record_page_set(pages, &[]);
+            };
+            return self.visit_pages(&pages, record).await;
+        };
+        let lowest_pages = pages.copy_lowest_pages(max_bytes);
+        tracing::warn!(
+            page_count = pages.len(),
+            kept_page_count = lowest_pages.len(),
+            "a page set exceeds its share of log_memory, so misses on its highest pages read the log"
+        );
+        if lowest_pages.is_empty() {
+            return None;
+        }
+        self.run_step(|state| state.history.keep_lowest_pages(lowest_pages)).await
+    }
+
     /// Extends the last-written index backwards to the page service's position.
     ///
     /// An unknown position is not zero, which would load the whole log. While any shard's is unknown,
@@ -185,12 +211,7 @@ impl CatchUp {
                 PageSetReply::Unavailable => return None,
             };
             page_count += set.pages.len();
-            if let Err(pages) =
-                self.run_step(|state| state.history.try_keep_page_set(set.pages)).await?
-            {
-                self.visit_pages(&pages, |state, pages| state.history.record_page_set(pages, &[]))
-                    .await?;
-            }
+            self.record_pages(set.pages).await?;
             for discards in set.discards.chunks(CHUNK_LENGTH) {
                 self.run_step(|state| state.history.record_page_set(&[], discards)).await?;
             }

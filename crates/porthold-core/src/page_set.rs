@@ -19,15 +19,16 @@ pub struct PageSet {
     page_count: usize,
     blocks: Vec<Block>,
     /// Entry `page >> directory_shift` is the first block that can hold `page`.
-    directory: Vec<usize>,
+    directory: Vec<u32>,
     directory_shift: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(C, packed(4))]
 struct Block {
     last_page: u64,
     /// Where the block starts in `bytes`.
-    offset: usize,
+    offset: u32,
 }
 
 impl PageSet {
@@ -45,7 +46,8 @@ impl PageSet {
             let (span, block_bytes) = block.and_then(BlockReader::measure).ok_or_else(corrupt)?;
             let start = set.blocks.last().map_or(0, |block| u128::from(block.last_page) + 1);
             let last_page = u64::try_from(start + span - 1).map_err(|_| corrupt())?;
-            set.blocks.push(Block { last_page, offset });
+            let block_offset = u32::try_from(offset).map_err(|_| corrupt())?;
+            set.blocks.push(Block { last_page, offset: block_offset });
             offset += block_bytes;
         }
         if offset == set.bytes.len() { Ok(set.build_directory()) } else { Err(corrupt()) }
@@ -56,10 +58,10 @@ impl PageSet {
         let Some(&Block { last_page, .. }) = self.blocks.last() else { return self };
         let entry_limit = (self.blocks.len() as u64 / 2).max(2);
         self.directory_shift = (last_page / entry_limit).max(1).ilog2() + 1;
-        for (index, block) in self.blocks.iter().enumerate() {
+        for (index, block) in (0..).zip(&self.blocks) {
             self.directory.resize((block.last_page >> self.directory_shift) as usize + 1, index);
         }
-        self.directory.push(self.blocks.len() - 1);
+        self.directory.push(self.blocks.len() as u32 - 1);
         self.directory.shrink_to_fit();
         self.blocks.shrink_to_fit();
         self
@@ -84,6 +86,7 @@ impl PageSet {
     pub fn contains(&self, PageId(page): PageId) -> bool {
         let entry = (page >> self.directory_shift) as usize;
         let Some(&[first, last, ..]) = self.directory.get(entry..) else { return false };
+        let (first, last) = (first as usize, last as usize);
         let index =
             first + self.blocks[first..last].partition_point(|block| block.last_page < page);
         self.list_block(index).find(|&member| member >= page) == Some(page)
@@ -99,8 +102,38 @@ impl PageSet {
         self.bytes.len() + size_of_val(&*self.blocks) + size_of_val(&*self.directory)
     }
 
+    /// Returns the highest page.
+    pub fn get_last_page(&self) -> Option<PageId> {
+        self.blocks.last().map(|block| PageId(block.last_page))
+    }
+
+    /// Returns a copy of the lowest pages, about as many as fit in `max_memory_bytes`.
+    #[must_use]
+    pub fn copy_lowest_pages(&self, max_memory_bytes: usize) -> Self {
+        // The directory has at most one entry for each block, and two more.
+        let count_bytes = |block_count: usize| {
+            let index_bytes =
+                block_count * size_of::<Block>() + (block_count + 2) * size_of::<u32>();
+            self.find_end_offset(block_count) + index_bytes
+        };
+        let fits = |block_count: &usize| count_bytes(*block_count) <= max_memory_bytes;
+        let block_count = (1..=self.blocks.len()).take_while(fits).count();
+        let set = Self {
+            bytes: Bytes::copy_from_slice(&self.bytes[..self.find_end_offset(block_count)]),
+            page_count: self.page_count.min(block_count * BLOCK_LENGTH),
+            blocks: self.blocks[..block_count].to_vec(),
+            ..Self::default()
+        };
+        set.build_directory()
+    }
+
+    /// Returns the length of the first `block_count` blocks.
+    fn find_end_offset(&self, block_count: usize) -> usize {
+        self.blocks.get(block_count).map_or(self.bytes.len(), |block| block.offset as usize)
+    }
+
     fn list_block(&self, index: usize) -> BlockReader<'_> {
-        self.read_block(index, self.blocks[index].offset).expect("the block was verified")
+        self.read_block(index, self.blocks[index].offset as usize).expect("the block was verified")
     }
 
     /// Returns `None` if the parameter of block `index`, at `offset`, is missing or out of range.
@@ -150,6 +183,29 @@ fn load_word(bytes: &[u8], offset: usize) -> u64 {
     }
 }
 
+/// Returns the sum of the first `count` fields of `width` bits in `bytes`.
+fn sum_fields(bytes: &[u8], count: usize, width: usize) -> u64 {
+    let create_mask = |bit_count: usize| (1u64 << bit_count) - 1;
+    let (mut sum, mut first) = (0, 0);
+    // Eight narrow fields are whole bytes of one word, in which they are added in pairs, and then in fours.
+    if 8 * width <= MAX_LOW_BITS as usize {
+        let four_mask = create_mask(4 * width);
+        let pair_mask = create_mask(2 * width) * (1 | 1 << (4 * width));
+        let field_mask = create_mask(width) * (1 | 1 << (2 * width)) * (1 | 1 << (4 * width));
+        for group in 0..count / 8 {
+            let fields = load_word(bytes, group * width);
+            let pairs = (fields & field_mask) + (fields >> width & field_mask);
+            let fours = (pairs & pair_mask) + (pairs >> (2 * width) & pair_mask);
+            sum += (fours & four_mask) + (fours >> (4 * width));
+        }
+        first = count / 8 * 8;
+    }
+    for bit in (first..count).map(|index| index * width) {
+        sum += load_word(bytes, bit / 8) >> (bit % 8) & create_mask(width);
+    }
+    sum
+}
+
 /// The pages of one block.
 struct BlockReader<'a> {
     /// From the start of the block. The offsets below are relative to it.
@@ -178,16 +234,7 @@ impl BlockReader<'_> {
         let end_bit = self.word_offset * 8 + self.word.trailing_zeros() as usize + 1;
         let high_sum = (end_bit - self.unary_bit - page_count) as u128;
 
-        let fields_per_word = MAX_LOW_BITS as usize / low_bits.max(1);
-        let mut low_sum = 0;
-        for first in (0..page_count).step_by(fields_per_word) {
-            let bit = self.low_bit + first * low_bits;
-            let mut fields = load_word(self.bytes, bit / 8) >> (bit % 8);
-            for _ in 0..fields_per_word.min(page_count - first) {
-                low_sum += fields & ((1 << low_bits) - 1);
-                fields >>= low_bits;
-            }
-        }
+        let low_sum = sum_fields(&self.bytes[1..], page_count, low_bits);
         let span = (high_sum << low_bits) + u128::from(low_sum) + page_count as u128;
         Some((span, end_bit.div_ceil(8)))
     }
@@ -258,7 +305,7 @@ impl PageSetBuilder {
     fn encode_block(&mut self) {
         let mean_gap = self.gaps.iter().sum::<u64>() / self.gaps.len() as u64;
         let low_bits = mean_gap.max(1).ilog2().min(MAX_LOW_BITS);
-        let offset = self.bytes.len();
+        let offset = u32::try_from(self.bytes.len()).expect("a page set is under 4 GiB");
         self.set.blocks.extend(self.last_page.map(|last_page| Block { last_page, offset }));
         self.set.page_count += self.gaps.len();
         self.bytes.push(low_bits as u8);

@@ -31,6 +31,39 @@ fn holds_exactly_its_pages_at_every_density() {
 }
 
 #[test]
+fn sums_fields_of_every_width() {
+    let random = &mut SmallRng::seed_from_u64(5);
+    for bytes in [[u8::MAX; 1024], std::array::from_fn(|_| random.random())] {
+        for width in 0..=MAX_LOW_BITS as usize {
+            let read_bit = |bit: usize| u64::from(bytes[bit / 8] >> (bit % 8) & 1) << (bit % width);
+            for count in [0, 1, 7, 8, 9, 127, BLOCK_LENGTH] {
+                let expected: u64 = (0..count * width).map(read_bit).sum();
+                assert_eq!(sum_fields(&bytes, count, width), expected, "{count} of width={width}");
+            }
+        }
+    }
+}
+
+#[test]
+fn copies_the_lowest_pages_that_fit() {
+    for last_page in [4000, 390_000_000, u64::MAX] {
+        let set = PageSet::from_iter(draw_pages(&mut SmallRng::seed_from_u64(4), 3000, last_page));
+        let total_bytes = set.count_memory_bytes();
+        for max_bytes in (0..total_bytes).step_by(total_bytes / 50) {
+            let copy = set.copy_lowest_pages(max_bytes);
+            assert!(copy.count_memory_bytes() <= max_bytes, "max_bytes={max_bytes}");
+            assert!(
+                copy.count_memory_bytes() + total_bytes / 6 > max_bytes,
+                "max_bytes={max_bytes}"
+            );
+            assert_eq!(copy, set.iter().take(copy.len()).collect());
+            assert_eq!(copy.get_last_page(), copy.iter().last());
+        }
+        assert_eq!(set.copy_lowest_pages(usize::MAX), set);
+    }
+}
+
+#[test]
 fn takes_little_more_than_the_entropy_of_uniformly_drawn_pages() {
     let random = &mut SmallRng::seed_from_u64(2);
     for universe in [500_000, 820_000, 1_200_000, 26_000_000] {

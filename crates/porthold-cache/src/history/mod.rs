@@ -30,6 +30,9 @@ use crate::pool::FramePool;
 
 /// Bounds the tail entries that one lookup visits, however hot the page.
 const MAX_TAIL_STEPS: usize = 4096;
+/// A set with more pages than `log_memory` divided by this is not inserted in the window index. That
+/// would take seconds of the cache's lock, and raise the bounds of all other pages.
+const MEMORY_BYTES_PER_RECORDED_PAGE: usize = 64;
 
 /// Page records with their LSNs, oldest first.
 pub(crate) type TailRecords<'a> = SmallVec<[(Lsn, &'a [u8]); 4]>;
@@ -140,9 +143,22 @@ impl History {
     }
 
     /// Keeps the pages of an interval that ends at `start_lsn`. If they are returned, the caller
-    /// passes them to [`Self::record_page_set`] instead.
+    /// passes them to [`Self::record_page_set`] or [`Self::keep_lowest_pages`] instead.
     pub(crate) fn try_keep_page_set(&mut self, set: PageSet) -> Result<(), PageSet> {
         self.page_sets.try_push(self.start_lsn, set)
+    }
+
+    /// Returns how much of a set with `page_count` pages, which was not kept, can be kept truncated. It is
+    /// `None` for a set that is small enough for [`Self::record_page_set`].
+    pub(crate) fn find_truncation_bytes(&self, page_count: usize) -> Option<usize> {
+        let is_large = page_count > self.memory_bytes / MEMORY_BYTES_PER_RECORDED_PAGE;
+        is_large.then(|| self.page_sets.get_free_bytes())
+    }
+
+    /// Keeps the lowest `pages` of the set of an interval that ends at `start_lsn`: at least one, within
+    /// [`Self::find_truncation_bytes`].
+    pub(crate) fn keep_lowest_pages(&mut self, pages: PageSet) {
+        self.page_sets.push_lowest_pages(self.start_lsn, pages);
     }
 
     /// Records part of the page set of an interval that ends at `start_lsn`.

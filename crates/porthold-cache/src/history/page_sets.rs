@@ -10,10 +10,18 @@ const MAX_SMALL_SET_COUNT: usize = 8;
 /// A set is small below this fraction of the budget.
 const SMALL_SET_DIVISOR: usize = 64;
 
+/// The changed pages of an interval that ends at `through_lsn`.
+struct KeptSet {
+    through_lsn: Lsn,
+    pages: PageSet,
+    /// Every page above it counts as changed.
+    last_known_page: PageId,
+}
+
 /// Page sets in bounded memory.
 pub(super) struct PageSetList {
-    /// Each set with the end of its interval, newest first.
-    sets: Vec<(Lsn, PageSet)>,
+    /// Newest first.
+    sets: Vec<KeptSet>,
     memory_bytes: usize,
     free_bytes: usize,
 }
@@ -34,24 +42,39 @@ impl PageSetList {
         {
             return Err(set);
         }
-        self.free_bytes -= bytes;
-        self.sets.push((through_lsn, set));
+        self.push_set(KeptSet { through_lsn, pages: set, last_known_page: PageId(u64::MAX) });
         Ok(())
+    }
+
+    pub(super) fn get_free_bytes(&self) -> usize {
+        self.free_bytes
+    }
+
+    /// Adds the lowest `pages` of a set that is older than all others, and counts every higher page as
+    /// changed. They are at least one, and take at most [`Self::get_free_bytes`].
+    pub(super) fn push_lowest_pages(&mut self, through_lsn: Lsn, pages: PageSet) {
+        let last_known_page = pages.get_last_page().expect("the caller has checked");
+        self.push_set(KeptSet { through_lsn, pages, last_known_page });
+    }
+
+    fn push_set(&mut self, set: KeptSet) {
+        self.free_bytes -= set.pages.count_memory_bytes();
+        self.sets.push(set);
     }
 
     /// Frees the sets that end at or below `floor`, which the caller's bounds now cover.
     pub(super) fn drop_through(&mut self, floor: Lsn) {
-        while let Some((_, set)) = self.sets.pop_if(|(through_lsn, _)| *through_lsn <= floor) {
-            self.free_bytes += set.count_memory_bytes();
+        while let Some(set) = self.sets.pop_if(|set| set.through_lsn <= floor) {
+            self.free_bytes += set.pages.count_memory_bytes();
         }
     }
 
-    /// Returns the end of the newest set that holds `page`, or `floor` if that is higher.
+    /// Returns the end of the newest set that may hold `page`, or `floor` if that is higher.
     pub(super) fn get_bound(&self, page: PageId, floor: Lsn) -> Lsn {
         (self.sets.iter())
-            .take_while(|(through_lsn, _)| *through_lsn > floor)
-            .find(|(_, set)| set.contains(page))
-            .map_or(floor, |(through_lsn, _)| *through_lsn)
+            .take_while(|set| set.through_lsn > floor)
+            .find(|set| page > set.last_known_page || set.pages.contains(page))
+            .map_or(floor, |set| set.through_lsn)
     }
 }
 

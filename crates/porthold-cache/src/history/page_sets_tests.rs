@@ -26,6 +26,14 @@ fn stays_within_its_budget_and_frees_applied_sets() {
 }
 
 #[test]
+fn pages_above_a_truncated_set_count_as_changed() {
+    let mut list = PageSetList::new(5000);
+    list.push_lowest_pages(Lsn(20), [2, 4].map(PageId).into_iter().collect());
+    let bounds = [1, 2, 3, 4, 5, u64::MAX].map(|page| list.get_bound(PageId(page), Lsn(7)).0);
+    assert_eq!(bounds, [7, 20, 7, 20, 20, 20]);
+}
+
+#[test]
 fn keeps_only_a_few_small_sets() {
     let mut list = PageSetList::new(1 << 16);
     let is_kept = |lsn: &u64| list.try_push(Lsn(*lsn), create_set(0..2)).is_ok();

@@ -1,6 +1,7 @@
 //! Misses while the page service lags (promise P4).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use porthold_cache::{Cache, CacheConfig, CacheServices, LastWrittenKind, ReadOptions, ReadSource};
 use porthold_core::{
@@ -191,4 +192,41 @@ async fn invalid_records_are_dropped_and_the_miss_waits_for_the_page_service() {
         (result, fixture.get_metric("cache_failed_log_reads_total")),
         (Ok((2, write_lsn)), 1)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_log_read_is_repeated_until_the_log_or_the_page_service_has_the_records() {
+    for recovered_service in ["log", "pages"] {
+        let (fixture, write_lsn) = create_lagging_fixture(create_config(64));
+        let gate = &fixture.log.gates().page_changes.requests;
+        gate.fail_all(Error::Unavailable("down".into()));
+        let recover = async {
+            tokio::time::sleep(Duration::from_millis(800)).await;
+            match recovered_service {
+                "log" => gate.open(),
+                _ => fixture.pages.clear_applied_limit(),
+            }
+        };
+        let (result, ()) =
+            tokio::join!(fixture.read_value(7, fixture.cache.visible_lsn()), recover);
+        assert_eq!(result, Ok((2, write_lsn)), "{recovered_service}");
+        assert!(fixture.get_metric("cache_log_reads_total") <= 8, "{recovered_service}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn page_set_over_the_budget_is_kept_for_its_lowest_pages() {
+    let old = Fixture::new(create_config(64));
+    old.log.set_options(LogOptions { segment_bytes: 1 << 30, ..LogOptions::default() });
+    old.pages.set_applied_limit(Lsn(0));
+    // About 4 bytes each in a set.
+    let lsns = Vec::from_iter((1..=6000).map(|index| old.write_value(index << 30, index)));
+    let config = CacheConfig { log_memory_bytes: 64 << 10, ..create_config(64) };
+    let fixture = Fixture::attach(config, &old.log, &old.pages);
+    wait_until_idle().await;
+    assert_eq!(get_source(&fixture, (10 << 30) + 1), ReadSource::Fetch);
+    assert_eq!(get_source(&fixture, (5990 << 30) + 1), ReadSource::LogRecords);
+    for (index, lsn) in (1..).zip(&lsns).step_by(7) {
+        assert_eq!(fixture.read_value(index << 30, lsns[5999]).await, Ok((index, *lsn)));
+    }
 }

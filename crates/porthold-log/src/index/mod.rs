@@ -30,6 +30,7 @@ use porthold_server::run_in_time_slices;
 
 use self::files::WriteBackoff;
 use self::fold_cache::FoldCache;
+pub(crate) use self::page_sets::{MAX_CLIENT_MERGED_PAGES, count_node_merged_pages};
 use self::page_sets::{PageSetCache, PendingPageSet};
 use self::run::{Run, RunBuilder};
 use self::run_list::Runs;
@@ -245,14 +246,20 @@ impl PageIndex {
     }
 
     /// Returns the page set of the newest part of `(after_lsn, through_lsn]`, which is not empty.
-    pub fn find_page_set(&self, after_lsn: Lsn, through_lsn: Lsn) -> Result<PendingPageSet> {
+    /// It is merged from at most `max_page_count` pages, or from one run.
+    pub fn find_page_set(
+        &self,
+        after_lsn: Lsn,
+        through_lsn: Lsn,
+        max_page_count: u64,
+    ) -> Result<PendingPageSet> {
         let sources = {
             let runs = self.runs.read();
             runs.check_start(Lsn(through_lsn.0 - 1))?;
             runs.check_end(through_lsn)?;
             runs.list_page_sources(after_lsn, through_lsn)
         };
-        Ok(self.page_sets.lock().get_page_set(&sources, through_lsn))
+        Ok(self.page_sets.lock().get_page_set(&sources, through_lsn, max_page_count))
     }
 
     /// Returns how many pages of runs were merged into page sets since the node started.

@@ -19,13 +19,17 @@ use super::stored::StoredPageSet;
 
 /// The most that the sources of one set may hold, unless it has only one. With 390 million pages, such
 /// a set covers 2.8 GiB of uniformly drawn changes in 21 MB.
-const MAX_MERGED_PAGES: u64 = 1 << 25;
+pub(crate) const MAX_CLIENT_MERGED_PAGES: u64 = 1 << 25;
+/// The same for a node, whose replies no port budget bounds: 11 GiB in 43 MB, half the size of four sets.
+const MAX_NODE_MERGED_PAGES: u64 = 1 << 27;
+/// In a larger database, whose pages take more bits each, this lowers that limit.
+const MAX_NODE_SET_BYTES: u64 = 64 << 20;
 const MAX_MERGED_DISCARDS: u64 = 1 << 18;
 /// A cached set serves an interval if it covers at least half of it, which keeps the number of sets
 /// for one compute logarithmic, and at most this fraction of its length outside it.
 const MAX_EXCESS_DIVISOR: u64 = 8;
 /// The cache's bounds, by the pages of the runs that were merged and by sets.
-const MAX_CACHED_PAGES: u64 = 4 * MAX_MERGED_PAGES;
+const MAX_CACHED_PAGES: u64 = MAX_NODE_MERGED_PAGES + MAX_CLIENT_MERGED_PAGES;
 const MAX_CACHED_SETS: usize = 64;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -57,6 +61,7 @@ impl PageSource {
 struct CachedSet {
     after_lsn: Lsn,
     through_lsn: Lsn,
+    source_count: usize,
     page_count: u64,
     last_use: Instant,
     packet: PendingPageSet,
@@ -71,12 +76,17 @@ pub(super) struct PageSetCache {
 
 impl PageSetCache {
     /// Returns a set that covers the newest part of `sources` through `through_lsn`, which is in the
-    /// last of them.
-    pub fn get_page_set(&mut self, sources: &[PageSource], through_lsn: Lsn) -> PendingPageSet {
-        let sources = limit_sources(sources);
+    /// last of them. It is merged from at most `max_page_count` pages, or from one source.
+    pub fn get_page_set(
+        &mut self,
+        sources: &[PageSource],
+        through_lsn: Lsn,
+        max_page_count: u64,
+    ) -> PendingPageSet {
+        let sources = limit_sources(sources, max_page_count);
         let mut after_lsn = Lsn(sources[0].get_header().after_lsn);
         let end_lsn = Lsn(sources[sources.len() - 1].get_header().through_lsn);
-        while let Some(set) = self.find_set(after_lsn, through_lsn, end_lsn) {
+        while let Some(set) = self.find_set(after_lsn, through_lsn, end_lsn, max_page_count) {
             set.last_use = Instant::now();
             if set.through_lsn >= through_lsn {
                 return set.packet.clone();
@@ -86,6 +96,7 @@ impl PageSetCache {
         let first =
             sources.partition_point(|source| source.get_header().through_lsn <= after_lsn.0);
         let sources = sources[first..].to_vec();
+        let source_count = sources.len();
         let page_count = sources.iter().map(|source| source.get_header().page_count).sum();
         let merge = move || merge_page_sources(&sources, after_lsn, end_lsn);
         let packet = porthold_net::run_blocking(merge).boxed().shared();
@@ -93,6 +104,7 @@ impl PageSetCache {
         self.sets.push(CachedSet {
             after_lsn,
             through_lsn: end_lsn,
+            source_count,
             page_count,
             last_use: Instant::now(),
             packet: packet.clone(),
@@ -108,6 +120,7 @@ impl PageSetCache {
         after_lsn: Lsn,
         through_lsn: Lsn,
         end_lsn: Lsn,
+        max_page_count: u64,
     ) -> Option<&mut CachedSet> {
         let length = through_lsn.0 - after_lsn.0;
         let count_overlap = |set: &CachedSet| {
@@ -118,6 +131,7 @@ impl PageSetCache {
                 + set.through_lsn.0.saturating_sub(end_lsn.0)
         };
         (self.sets.iter_mut())
+            .filter(|set| set.page_count <= max_page_count || set.source_count == 1)
             .filter(|set| count_overlap(set) >= length.div_ceil(2))
             .filter(|set| count_excess(set) <= length / MAX_EXCESS_DIVISOR)
             .max_by_key(|set| count_overlap(set))
@@ -137,13 +151,19 @@ impl PageSetCache {
     }
 }
 
+/// Returns how many pages may be merged into one set for a node, if the database has `page_count`.
+pub(crate) fn count_node_merged_pages(page_count: u64) -> u64 {
+    let bits_per_page = u64::from((page_count / MAX_NODE_MERGED_PAGES).max(1).ilog2()) + 3;
+    (8 * MAX_NODE_SET_BYTES / bits_per_page).clamp(MAX_CLIENT_MERGED_PAGES, MAX_NODE_MERGED_PAGES)
+}
+
 /// Returns the newest of `sources` that fit in one set, and at least one.
-fn limit_sources(sources: &[PageSource]) -> &[PageSource] {
+fn limit_sources(sources: &[PageSource], max_page_count: u64) -> &[PageSource] {
     let (mut page_count, mut discard_count) = (0, 0);
     let last_excluded = sources.iter().map(PageSource::get_header).rposition(|header| {
         page_count += header.page_count;
         discard_count += header.discard_count;
-        page_count > MAX_MERGED_PAGES || discard_count > MAX_MERGED_DISCARDS
+        page_count > max_page_count || discard_count > MAX_MERGED_DISCARDS
     });
     &sources[last_excluded.map_or(0, |index| index + 1).min(sources.len() - 1)..]
 }
@@ -175,4 +195,39 @@ pub(super) fn merge_page_sources(
     discards.sort_unstable_by_key(|range| (range.first, range.count));
     discards.dedup();
     Ok(encode_page_set(&CompactChangedPages { after_lsn, through_lsn, pages, discards }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::page_table::PageTable;
+    use super::super::run::RunBuilder;
+    use super::*;
+
+    /// Returns the run of `(100 * index, 100 * (index + 1)]`, which changes 10 pages of its own.
+    fn create_source(index: u64) -> PageSource {
+        let mut run = RunBuilder::new(Lsn(100 * index)).finish().unwrap();
+        run.through_lsn = Lsn(100 * (index + 1));
+        run.pages = PageTable::new((10 * index..10 * (index + 1)).map(|page| (page, 1)));
+        PageSource::Memory(Arc::new(run))
+    }
+
+    #[tokio::test]
+    async fn cached_set_serves_only_the_callers_whose_limit_it_meets() {
+        let (mut cache, sources) =
+            (PageSetCache::default(), Vec::from_iter((0..20).map(create_source)));
+        for (max_page_count, expected_page_count, expected_merged_count) in
+            [(200, 200, 200), (190, 190, 390), (5, 10, 400), (5, 10, 400), (200, 200, 400)]
+        {
+            let (header, _) =
+                cache.get_page_set(&sources, Lsn(2000), max_page_count).await.unwrap();
+            assert_eq!(header.page_count, expected_page_count);
+            assert_eq!(cache.merged_page_count, expected_merged_count);
+        }
+    }
+
+    #[test]
+    fn larger_database_lowers_the_pages_of_a_set_for_a_node() {
+        let counts = [1, 390_000_000, 1 << 34, u64::MAX].map(count_node_merged_pages);
+        assert_eq!(counts, [1 << 27, 1 << 27, (512 << 20) / 10, MAX_CLIENT_MERGED_PAGES]);
+    }
 }

@@ -10,9 +10,10 @@ use tokio::time::timeout;
 
 use super::replies::{HEARTBEAT_INTERVAL, Replies};
 use super::subscribe::wait_for_lsn;
+use crate::index::{MAX_CLIENT_MERGED_PAGES, count_node_merged_pages};
 use crate::shared::Shared;
 
-/// About the length of a set with as many pages as one merge takes.
+/// About the length of a set with [`MAX_CLIENT_MERGED_PAGES`].
 const MAX_SET_BYTES: usize = 24 << 20;
 
 /// Sends heartbeats until the set is merged, and then the set. Every refusal precedes the first
@@ -27,10 +28,14 @@ pub(super) async fn serve_page_set(
         return Err(Error::Invalid(format!("({after_lsn}, {through_lsn}] is empty")));
     }
     wait_for_lsn(&shared, through_lsn).await?;
+    let max_page_count = match replies.account.is_limited() {
+        true => MAX_CLIENT_MERGED_PAGES,
+        false => count_node_merged_pages(shared.cluster.page_count),
+    };
     let pending = shared.run_bulk(move |shared, storage| {
         storage.table.read().find_committed_index(Lsn(through_lsn.0 - 1))?;
         shared.index.extend_for_read(shared, storage, through_lsn)?;
-        shared.index.find_page_set(after_lsn, through_lsn)
+        shared.index.find_page_set(after_lsn, through_lsn, max_page_count)
     });
     let merge = replies.account.build_reply(MAX_SET_BYTES, pending.await?, |(_, set)| set.len());
     let mut merge = pin!(merge);
