@@ -124,16 +124,34 @@ impl ShardBatch {
     ///
     /// [`Error::Corrupt`] if a record is invalid.
     pub fn split_log(batch: &LogBatch, shard_count: u32) -> Result<Vec<Self>> {
-        let (after_lsn, through_lsn) = (batch.start_lsn, batch.end_lsn());
-        let capacity = batch.bytes.len() / shard_count as usize;
+        Self::split_batches(batch.start_lsn, batch.bytes.len(), [batch], shard_count)
+    }
+
+    /// As [`Self::split_log`], for the adjacent `batches` from `after_lsn`, of about `log_bytes` in all.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Corrupt`] if a record is invalid.
+    pub fn split_batches<'a>(
+        after_lsn: Lsn,
+        log_bytes: usize,
+        batches: impl IntoIterator<Item = &'a LogBatch>,
+        shard_count: u32,
+    ) -> Result<Vec<Self>> {
+        let capacity = log_bytes / shard_count as usize;
+        let mut through_lsn = after_lsn;
         let mut outputs: Vec<_> =
             (0..shard_count).map(|_| (after_lsn, Vec::with_capacity(capacity))).collect();
-        visit_entries(batch, shard_count, |indexes, lsn, entry| {
-            for (previous_lsn, output) in &mut outputs[indexes] {
-                entry.encode(lsn.0 - std::mem::replace(previous_lsn, lsn).0, output);
-            }
-            Ok(())
-        })?;
+        for batch in batches {
+            assert_eq!(batch.start_lsn, through_lsn, "the batches are adjacent");
+            through_lsn = batch.end_lsn();
+            visit_entries(batch, shard_count, |indexes, lsn, entry| {
+                for (previous_lsn, output) in &mut outputs[indexes] {
+                    entry.encode(lsn.0 - std::mem::replace(previous_lsn, lsn).0, output);
+                }
+                Ok(())
+            })?;
+        }
         let create_batch = |(_, bytes): (Lsn, Vec<u8>)| Self {
             after_lsn,
             through_lsn,

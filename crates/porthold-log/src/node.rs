@@ -15,9 +15,8 @@ use porthold_net::IsolationCause;
 use porthold_protocol::wire::{LogDiskCondition, LogManifest};
 use porthold_protocol::{AdminCommand, NodeState, NodeStatus};
 use porthold_server::ReadServer;
-use porthold_server::{Node, NodeContext};
+use porthold_server::{Node, NodeContext, ThreadPool};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::maintenance::{Maintenance, save_progress};
@@ -105,7 +104,9 @@ pub async fn start_node_with_options(
         flow_control: Default::default(),
         term: Default::default(),
         leader_id: Default::default(),
-        bulk_threads: Arc::new(Semaphore::new(bulk_thread_count)),
+        bulk_threads: ThreadPool::new("log-bulk", bulk_thread_count).map_err(|error| {
+            Error::Unavailable(format!("cannot create the bulk threads: {error}"))
+        })?,
         applied_index: Default::default(),
         current_at: Default::default(),
         contact: Default::default(),

@@ -11,7 +11,8 @@ use porthold_config::{ClusterConfig, NodeConfig};
 use porthold_core::{Error, Incarnation, Lsn, Result};
 use porthold_net::{LastContact, Transport};
 use porthold_protocol::wire::LogManifest;
-use tokio::sync::{Semaphore, watch};
+use porthold_server::ThreadPool;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::LogOptions;
@@ -64,7 +65,7 @@ pub(crate) struct Shared {
     /// The Raft id of the leader, or 0 if none is known.
     pub leader_id: AtomicU64,
     /// Half of the CPUs, for [`Self::run_bulk`].
-    pub bulk_threads: Arc<Semaphore>,
+    pub bulk_threads: ThreadPool,
     /// The Raft library may still ask for any entry above this one.
     pub applied_index: AtomicU64,
     /// When the leader's commit index was last at most this node's.
@@ -212,12 +213,9 @@ impl Shared {
         self: &Arc<Self>,
         operation: impl FnOnce(&Self, &Storage) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permit = self.bulk_threads.clone().acquire_owned().await.expect("it is never closed");
-        self.run_blocking(move |shared, storage| {
-            let _permit = permit;
-            operation(shared, storage)
-        })
-        .await
+        let shared = self.clone();
+        let task = self.bulk_threads.run_work(move || operation(&shared, shared.get_storage()?));
+        self.check_integrity(task.await)
     }
 
     fn refuse(&self) -> Error {

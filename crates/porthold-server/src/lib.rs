@@ -8,8 +8,8 @@ mod page_reads;
 mod umask;
 
 pub use background::{
-    BackgroundWriter, TournamentTree, remove_file_gradually, run_in_time_slices,
-    shrink_unlinked_file, sort_by_integer_key, yield_cpu_if_due,
+    BackgroundWriter, ThreadPool, TournamentTree, remove_file_gradually, run_in_time_slices,
+    shrink_unlinked_file, sort_by_integer_key, yield_cpu_at_slice_end, yield_cpu_if_due,
 };
 pub use disk_space::measure_free_bytes;
 pub use node::{HOT_LIST_FILE_NAME, Node, NodeContext, TEMPORARY_FILE_NAME};

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use porthold_core::{Lsn, Result, ShardBatch};
+use porthold_server::{run_in_time_slices, yield_cpu_at_slice_end};
 use tokio::sync::OnceCell;
 
 use crate::shared::Shared;
-use crate::storage::Storage;
+use crate::storage::{ReadPlan, Storage};
 
 /// The most log in one chunk, unless it is a single entry.
 pub(super) const MAX_CHUNK_BYTES: u64 = 1 << 20;
@@ -44,6 +45,13 @@ pub(crate) struct ShardCache {
     pub split_bytes: AtomicU64,
 }
 
+fn split_entries(plan: ReadPlan, shard_count: u32) -> Result<Vec<ShardBatch>> {
+    let (after_lsn, log_bytes) = (plan.get_interval().0, plan.payload_bytes as usize);
+    let batches = plan.read_batches()?;
+    let batches = batches.iter().inspect(|_| yield_cpu_at_slice_end());
+    ShardBatch::split_batches(after_lsn, log_bytes, batches, shard_count)
+}
+
 impl ShardCache {
     /// Returns a batch of shard `index` that covers the committed byte at `offset`.
     pub async fn read_batch(shared: &Arc<Shared>, offset: Lsn, index: u32) -> Result<ShardBatch> {
@@ -55,11 +63,11 @@ impl ShardCache {
             assert_eq!(plan.get_interval(), (chunk.after_lsn, chunk.through_lsn));
             shared.shard_cache.split_bytes.fetch_add(plan.payload_bytes, Ordering::Relaxed);
             let is_inline = plan.is_in_memory() && plan.payload_bytes <= MAX_INLINE_BYTES;
-            let split = move || ShardBatch::split_log(&plan.read_batch()?, shard_count);
+            let split = move || split_entries(plan, shard_count);
             if is_inline {
                 shared.check_integrity(split())
             } else {
-                shared.run_bulk(|_, _| split()).await
+                shared.run_bulk(|_, _| run_in_time_slices(split)).await
             }
         };
         Ok(chunk.batches.get_or_try_init(split_chunk).await?[index as usize].clone())

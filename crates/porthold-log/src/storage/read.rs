@@ -88,6 +88,17 @@ impl ReadPlan {
         Ok(LogBatch { start_lsn: self.start_lsn, bytes: join_payloads(self.read_payloads()?) })
     }
 
+    /// Returns the records of each entry as a batch, with no copy to join them.
+    pub fn read_batches(self) -> Result<Vec<LogBatch>> {
+        let mut start_lsn = self.start_lsn;
+        let create_batch = |bytes| {
+            let batch = LogBatch { start_lsn, bytes };
+            start_lsn = batch.end_lsn();
+            batch
+        };
+        Ok(self.read_payloads()?.into_iter().map(create_batch).collect())
+    }
+
     /// Returns the payload of each entry. Adjacent frames take one read.
     pub fn read_payloads(self) -> Result<Vec<Bytes>> {
         let are_adjacent = |left: &Source, right: &Source| match (left, right) {
@@ -200,12 +211,8 @@ impl Storage {
         while offset < through_lsn {
             let plan =
                 self.plan_committed_read(offset, SCAN_BYTES.min(through_lsn.0 - offset.0))?;
-            offset = plan.start_lsn;
-            for bytes in plan.read_payloads()? {
-                let batch = LogBatch { start_lsn: offset, bytes };
-                offset = batch.end_lsn();
-                visit(batch)?;
-            }
+            offset = plan.end_lsn;
+            plan.read_batches()?.into_iter().try_for_each(&mut visit)?;
         }
         Ok(())
     }

@@ -32,12 +32,13 @@ pub fn run_in_time_slices<T>(work: impl FnOnce() -> T) -> T {
 pub fn yield_cpu_if_due() {
     CALL_COUNT.set(CALL_COUNT.get().wrapping_add(1));
     if CALL_COUNT.get().is_multiple_of(CALLS_PER_CLOCK_READ) {
-        yield_at_slice_end();
+        yield_cpu_at_slice_end();
     }
 }
 
+/// As [`yield_cpu_if_due`], after an item of work that is long enough to pay for reading the clock.
 #[cold]
-fn yield_at_slice_end() {
+pub fn yield_cpu_at_slice_end() {
     if let Some(slice_end) = SLICE_END.get()
         && let now = Instant::now()
         && slice_end <= now
