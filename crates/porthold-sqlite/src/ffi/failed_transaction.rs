@@ -6,15 +6,17 @@
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_int};
+use std::ptr::null;
 use std::rc::Rc;
 
 use rusqlite::ffi::{
-    SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_NOMEM, SQLITE_OK,
-    SQLITE_PERM, SQLITE_TOOBIG, sqlite3_stmt,
+    SQLITE_DONE, SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_NOMEM,
+    SQLITE_OK, SQLITE_PERM, SQLITE_TOOBIG, SQLITE_TXN_NONE, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
 use super::control_statement::ControlStatement;
+use super::jdbc::JdbcMethod;
 use super::report::get_last_error;
 use super::savepoint_observer::add_savepoint_observer;
 use super::trace::Tracer;
@@ -23,6 +25,8 @@ use crate::error::{VfsError, VfsResult};
 /// The codes at which SQLite rolls back although the statement has not asked for it.
 const ROLLBACK_CODES: [c_int; 5] =
     [SQLITE_IOERR, SQLITE_FULL, SQLITE_NOMEM, SQLITE_INTERRUPT, SQLITE_TOOBIG];
+
+const REPEATED_COMMIT_REASON: &str = "its COMMIT has failed, so repeat its statements";
 
 const JDBC_BEGIN_TEXTS: [&CStr; 2] = [c"begin immediate;", c"begin exclusive;"];
 
@@ -51,6 +55,7 @@ pub(super) struct Transaction {
     /// Whether nothing has started since the failure, or since a later error.
     follows_error: Cell<bool>,
     /// Whether the last transaction ended with a failed commit, after which many drivers send `ROLLBACK`.
+    /// It stays set in the transaction that the library then begins for JDBC, until that uses a database.
     has_failed_commit: Cell<bool>,
 }
 
@@ -217,7 +222,11 @@ impl Tracer {
                 self.layout.autocommit.clear_bit(self.connection);
                 transaction.is_open.set(true);
             }
-            return Ok(());
+            if control != Some(ControlStatement::Commit) || !transaction.is_open.get() {
+                return Ok(());
+            }
+            // The success of an empty transaction would acknowledge the one that has failed.
+            transaction.record_failure(REPEATED_COMMIT_REASON);
         }
         let follows_error = transaction.follows_error.take();
         if let Some(
@@ -282,10 +291,6 @@ impl Tracer {
         // SAFETY: guaranteed by the caller.
         let code = unsafe { self.layout.get_result_code(statement) } & 0xff;
         if is_autocommit && !transaction.is_open.get() {
-            if code == SQLITE_IOERR {
-                // SAFETY: guaranteed by the caller.
-                unsafe { self.fail_chained_transaction(statement) };
-            }
             return;
         }
         // SAFETY: guaranteed by the caller. The text of a write that has succeeded does not matter.
@@ -319,9 +324,15 @@ impl Tracer {
                 transaction.record_failure(&describe_code(code));
                 self.expire_header_pragmas();
             }
-            transaction.is_open.set(true);
-            transaction.has_failed_commit.set(false);
+            let was_open = transaction.is_open.replace(true);
+            transaction.has_failed_commit.update(|is_set| is_set && was_open && !self.has_lock());
         }
+    }
+
+    /// Returns whether the transaction has used any database.
+    fn has_lock(&self) -> bool {
+        // SAFETY: this thread has the connection. A null name selects all of its databases.
+        unsafe { (get_api().txn_state)(self.connection.as_ptr(), null()) != SQLITE_TXN_NONE }
     }
 
     /// Keeps a transaction open that a nested statement's error has ended. Its caller can ignore or replace the code.
@@ -383,8 +394,50 @@ impl Tracer {
         }
     }
 
-    /// JDBC ends its `commit` and `rollback` with a `BEGIN`, and assumes a transaction even if that fails.
-    /// Other drivers assume none, so only the text tells them apart.
+    /// Puts the connection in the mode that JDBC assumes. The driver ends `commit` and `rollback` with a
+    /// `BEGIN`, which it skips after an error, and it sets its mode before `setAutoCommit` runs a statement.
+    ///
+    /// # Safety
+    ///
+    /// `statement` is an outermost one that has failed with `code`, and is at its end event.
+    #[cold]
+    pub unsafe fn restore_jdbc_mode(self: &Rc<Self>, statement: *mut sqlite3_stmt, code: c_int) {
+        use ControlStatement::{Begin, Commit, Rollback};
+        let is_autocommit = self.connection.is_autocommit();
+        // SAFETY: guaranteed by the caller.
+        let control = match unsafe { ControlStatement::parse_statement(statement) } {
+            Some(control @ (Begin | Rollback)) if is_autocommit => control,
+            Some(Commit) => Commit,
+            _ => return,
+        };
+        match (JdbcMethod::find_caller(), control) {
+            (Some(JdbcMethod::SetAutoCommit), Commit) => self.roll_back_transaction(),
+            (Some(JdbcMethod::Commit), Begin) => {
+                // SAFETY: guaranteed by the caller. The commit has succeeded, so the call must not fail.
+                unsafe { self.set_result(statement, SQLITE_DONE) };
+                self.begin_deferred_transaction();
+            }
+            (Some(_), control) if is_autocommit => {
+                self.begin_deferred_transaction();
+                self.transaction.has_failed_commit.set(control == Commit);
+            }
+            // SAFETY: guaranteed by the caller.
+            (None, Begin) if code & 0xff == SQLITE_IOERR => unsafe {
+                self.fail_chained_transaction(statement);
+            },
+            _ => {}
+        }
+    }
+
+    /// Does what `BEGIN` does, which an authorizer or an interrupt could stop.
+    fn begin_deferred_transaction(&self) {
+        self.layout.autocommit.clear_bit(self.connection);
+        self.transaction.clear_state();
+        self.transaction.is_open.set(true);
+        self.transaction.began_with_begin.set(true);
+    }
+
+    /// In a native image of a Java program, only the text tells the driver's `BEGIN` from another.
     ///
     /// # Safety
     ///

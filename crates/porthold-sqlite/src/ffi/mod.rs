@@ -15,6 +15,7 @@ mod functions;
 mod hash_table;
 mod import;
 mod incremental_vacuum;
+mod jdbc;
 mod journal;
 mod keyword;
 mod library;

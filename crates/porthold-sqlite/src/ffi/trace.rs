@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use porthold_core::Lsn;
 use rusqlite::ffi::{
-    SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_NOMEM,
+    SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_NOMEM, SQLITE_OK,
     SQLITE_PERM, SQLITE_SCHEMA, SQLITE_TRACE_CLOSE, SQLITE_TRACE_PROFILE, SQLITE_TRACE_ROW,
     SQLITE_TRACE_STMT, sqlite3_file, sqlite3_stmt,
 };
@@ -429,6 +429,10 @@ impl Tracer {
             }
             if !layout.has_running_reader(connection) && connection.is_autocommit() {
                 self.list_files().for_each(|file| release_unused_lock(file));
+            }
+            let code = layout.get_result_code(statement);
+            if is_outermost && code != SQLITE_OK {
+                self.restore_jdbc_mode(statement, code);
             }
             // The statements above have no events.
             if is_outermost {
