@@ -150,6 +150,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [sqlite-primary-role](design/sqlite-primary-role.md): Who may replace a SQLite primary.
 - [sqlite-interrupts](design/sqlite-interrupts.md): Ending a script's transaction under an interrupt.
 - [sqlite-statement-trace](design/sqlite-statement-trace.md): Checks at the start and the end of each statement.
+- [jdbc-transactions](design/jdbc-transactions.md): After a failed call, only the Java stack tells which mode the driver assumes.
 - [sqlite-failed-transactions](design/sqlite-failed-transactions.md): A failed call fails its statement, and a failed transaction stays open.
 - [sqlite-no-attach](design/sqlite-no-attach.md): Why a writable database cannot be attached.
 - [sqlite-commit-timing](design/sqlite-commit-timing.md): `autocommit_returning=1` commits when a local file would.

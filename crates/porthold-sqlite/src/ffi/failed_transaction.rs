@@ -10,8 +10,9 @@ use std::ptr::null;
 use std::rc::Rc;
 
 use rusqlite::ffi::{
-    SQLITE_DONE, SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_NOMEM,
-    SQLITE_OK, SQLITE_PERM, SQLITE_TOOBIG, SQLITE_TXN_NONE, sqlite3_stmt,
+    SQLITE_AUTH, SQLITE_DONE, SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC,
+    SQLITE_NOMEM, SQLITE_OK, SQLITE_PERM, SQLITE_READONLY, SQLITE_TOOBIG, SQLITE_TXN_NONE,
+    sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
@@ -25,6 +26,9 @@ use crate::error::{VfsError, VfsResult};
 /// The codes at which SQLite rolls back although the statement has not asked for it.
 const ROLLBACK_CODES: [c_int; 5] =
     [SQLITE_IOERR, SQLITE_FULL, SQLITE_NOMEM, SQLITE_INTERRUPT, SQLITE_TOOBIG];
+
+/// With [`ROLLBACK_CODES`], the codes with which a full-text table can fail to write its pending terms.
+const DENIED_WRITE_CODES: [c_int; 2] = [SQLITE_AUTH, SQLITE_READONLY];
 
 const REPEATED_COMMIT_REASON: &str = "its COMMIT has failed, so repeat its statements";
 
@@ -52,6 +56,8 @@ pub(super) struct Transaction {
     began_with_begin: Cell<bool>,
     /// Whether SQLite's rollback has dropped the savepoints.
     has_lost_savepoints: Cell<bool>,
+    /// Whether SQLite has rolled back a write transaction since the last outermost statement ended.
+    has_rolled_back: Cell<bool>,
     /// Whether nothing has started since the failure, or since a later error.
     follows_error: Cell<bool>,
     /// Whether the last transaction ended with a failed commit, after which many drivers send `ROLLBACK`.
@@ -93,6 +99,7 @@ impl Transaction {
         self.began_with_savepoint.set(false);
         self.began_with_begin.set(false);
         self.has_lost_savepoints.set(false);
+        self.has_rolled_back.set(false);
         self.has_failed_commit.set(false);
     }
 
@@ -288,6 +295,7 @@ impl Tracer {
     pub unsafe fn update_transaction(self: &Rc<Self>, statement: *mut sqlite3_stmt) {
         let transaction = &self.transaction;
         let is_autocommit = self.connection.is_autocommit();
+        let has_rolled_back = transaction.has_rolled_back.take();
         // SAFETY: guaranteed by the caller.
         let code = unsafe { self.layout.get_result_code(statement) } & 0xff;
         if is_autocommit && !transaction.is_open.get() {
@@ -313,20 +321,25 @@ impl Tracer {
         } else if is_autocommit {
             self.handle_transaction_end(control, code);
         } else {
+            let has_lost_writes =
+                has_rolled_back && matches!(control, Some(ControlStatement::Release(_)));
             if let (Some(control), SQLITE_OK) = (control, code) {
                 transaction.record_statement(control);
             }
-            // A full-text table writes its pending terms even under a savepoint or a query, at whose
-            // interrupt SQLite does not roll back. The table then drops them.
-            let may_have_lost_terms = code == SQLITE_INTERRUPT
-                && self.layout.count_transaction_tables(self.connection) > 1;
-            if may_have_lost_terms || (is_unfinished_release && ROLLBACK_CODES.contains(&code)) {
-                transaction.record_failure(&describe_code(code));
-                self.expire_header_pragmas();
-            }
             let was_open = transaction.is_open.replace(true);
             transaction.has_failed_commit.update(|is_set| is_set && was_open && !self.has_lock());
+            if code != SQLITE_OK && (has_lost_writes || self.may_have_lost_terms(code)) {
+                self.force_failed_transaction(&describe_code(code));
+                self.expire_header_pragmas();
+            }
         }
+    }
+
+    /// A full-text table writes its pending terms under a savepoint, a query or another table's write. It
+    /// drops them if that fails with `code`, although SQLite undoes at most that statement.
+    fn may_have_lost_terms(&self, code: c_int) -> bool {
+        (ROLLBACK_CODES.contains(&code) || DENIED_WRITE_CODES.contains(&code))
+            && self.layout.count_transaction_tables(self.connection) > 1
     }
 
     /// Returns whether the transaction has used any database.
@@ -373,6 +386,7 @@ impl Tracer {
                 ROLLBACK_CODES.contains(&(unsafe { self.layout.get_result_code(statement) } & 0xff))
             });
         }
+        self.transaction.has_rolled_back.set(true);
     }
 
     /// SQLite has ended the transaction under a statement whose result is `code`.

@@ -345,7 +345,7 @@ unsafe fn handle_pragma(
                 *message = allocate_message(get_table(), &format_message(&error));
                 return report_error(&error, SQLITE_IOERR_READ);
             }
-            state.record_pragma(name, value.is_some());
+            state.record_pragma(name, value);
         }
         if let Some(reason) = value.and_then(|value| find_pragma_refusal(name, value)) {
             *message = allocate_message(get_table(), &format_message(reason));

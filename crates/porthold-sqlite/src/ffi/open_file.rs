@@ -35,6 +35,8 @@ const VERSION_FIELDS: (u64, usize) = (24, 16);
 /// Differs from every real value of those fields, since no file has `u32::MAX` pages, and from the
 /// all-ones value that SQLite keeps after a read error.
 const UNMATCHED_VERSION: [u8; 16] = *b"\0\0\0\0\xff\xff\xff\xff\0\0\0\0\0\0\0\0";
+/// The wheel sets it to `refuse`, since it cannot end a cursor that `sqlite3.Cursor` has made.
+const CURSOR_SNAPSHOTS_PRAGMA: &CStr = c"porthold_cursor_snapshots";
 /// SQLite allocates no more than this, so it cannot serialize a larger file.
 const MAX_ALLOCATION_BYTES: u64 = i32::MAX as u64;
 
@@ -85,6 +87,8 @@ pub(super) struct OpenFile {
     may_have_leaked_lock: bool,
     /// Whether a transaction began under an earlier one's lock, and has not used the file yet.
     pub has_inherited_lock: bool,
+    /// Whether a statement must not read the outdated snapshot of an unfinished cursor or blob.
+    pub refuses_cursor_snapshots: bool,
     /// Whether another database's R-tree can leak the lock, which this file is not told of. Every
     /// read then marks the running statements.
     has_foreign_rtree: bool,
@@ -141,6 +145,7 @@ impl OpenFile {
             has_failed_commit: false,
             may_have_leaked_lock: false,
             has_inherited_lock: false,
+            refuses_cursor_snapshots: false,
             has_foreign_rtree: false,
             rolled_back_writes: Vec::new(),
             pending_mode: Some(uri_options.mode),
@@ -262,8 +267,10 @@ impl OpenFile {
     }
 
     /// Records a pragma that SQLite is compiling for this file.
-    pub fn record_pragma(&mut self, name: &CStr, has_value: bool) {
-        if has_value {
+    pub fn record_pragma(&mut self, name: &CStr, value: Option<&CStr>) {
+        if name == CURSOR_SNAPSHOTS_PRAGMA {
+            self.refuses_cursor_snapshots = value == Some(c"refuse");
+        } else if value.is_some() {
             self.verified_scripts.record_pragma(name);
         }
         if name.to_bytes().eq_ignore_ascii_case(b"page_count") {

@@ -77,6 +77,7 @@ struct SavepointObserver {
 static METHODS: sqlite3_module = sqlite3_module {
     iVersion: 2,
     xSavepoint: Some(observe_savepoint),
+    xRelease: Some(observe_release),
     xSync: Some(check_commit),
     xRollback: Some(observe_rollback),
     xDisconnect: Some(disconnect_observer),
@@ -165,12 +166,20 @@ unsafe extern "C" fn observe_savepoint(table: *mut sqlite3_vtab, _: c_int) -> c_
     // SAFETY: SQLite passes an observer's table, on the thread that is using its connection.
     unsafe {
         let observer = get_observer(table);
-        if RawConnection::new((*observer).entry.connection).has_attached_database()
-            && let Some(tracer) = (*observer).tracer.upgrade()
+        if let Some(tracer) = (*observer).tracer.upgrade()
+            && (tracer.is_replaced() || tracer.connection.has_attached_database())
         {
             tracer.request_end_events();
         }
     }
+    SQLITE_OK
+}
+
+/// A later table can fail this release, and lose its pending changes.
+unsafe extern "C" fn observe_release(table: *mut sqlite3_vtab, _: c_int) -> c_int {
+    // SAFETY: SQLite passes an observer's table.
+    let tracer = unsafe { (*get_observer(table)).tracer.upgrade() };
+    tracer.filter(|tracer| tracer.is_replaced()).iter().for_each(Tracer::request_end_events);
     SQLITE_OK
 }
 
@@ -179,10 +188,17 @@ unsafe extern "C" fn check_commit(table: *mut sqlite3_vtab) -> c_int {
     let Some(tracer) = (unsafe { (*get_observer(table)).tracer.upgrade() }) else {
         return SQLITE_OK;
     };
-    tracer.repeat_failure().unwrap_or_else(|| match tracer.check_transaction_usable() {
-        Ok(()) => SQLITE_OK,
-        Err(error) => report_error(&error, SQLITE_IOERR_WRITE),
-    })
+    if let Some(code) = tracer.repeat_failure() {
+        return code;
+    }
+    if let Err(error) = tracer.check_transaction_usable() {
+        return report_error(&error, SQLITE_IOERR_WRITE);
+    }
+    // A later table can fail the commit, and an interrupt can follow it.
+    if tracer.is_replaced() {
+        tracer.request_end_events();
+    }
+    SQLITE_OK
 }
 
 unsafe extern "C" fn observe_rollback(table: *mut sqlite3_vtab) -> c_int {

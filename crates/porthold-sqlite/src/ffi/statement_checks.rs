@@ -56,8 +56,9 @@ impl StatementStart {
         let (connection, is_locked) =
             (state.get_connection(), state.session.get_snapshot_lsn().is_some());
         // The last transaction ended in `sqlite3_reset`, after its last event, or the release failed.
-        state.has_inherited_lock |=
-            is_locked && self.is_outermost_autocommit && self.is_only_statement;
+        state.has_inherited_lock |= is_locked
+            && self.is_outermost_autocommit
+            && (self.is_only_statement || state.refuses_cursor_snapshots);
         let may_serialize = is_locked && state.may_serialize;
         // A statement that takes the shared lock gets this error there.
         let must_report_failure = state.has_unreported_failure()

@@ -376,6 +376,10 @@ impl Tracer {
             // SAFETY: guaranteed by the caller.
             unsafe { self.set_result(statement, code) };
         }
+        // SQLite rolls back at the interrupt of a write, which the new code may not show.
+        if old_code == SQLITE_INTERRUPT && connection.is_autocommit() {
+            self.transaction.record_failure("a write was refused as it started");
+        }
         // A write must not continue in a transaction that the interrupt may have rolled back.
         if let Some(flag) = flag
             && (self.transaction.has_failed() || !connection.has_running_write())

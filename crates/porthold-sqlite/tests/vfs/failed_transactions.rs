@@ -168,6 +168,44 @@ fn rollback_to_an_inner_savepoint_revives_no_transaction() {
     }
 }
 
+/// FTS5 writes its pending terms at the `RELEASE`, and reads a page to do so.
+#[test]
+fn failed_inner_release_keeps_the_transaction_open() {
+    for (begin_sql, commit_sql) in [("BEGIN", "COMMIT"), ("SAVEPOINT first", "RELEASE first")] {
+        let scenario = Scenario::new("CREATE VIRTUAL TABLE terms USING fts5(text); BEGIN");
+        let sql = format!(
+            "ROLLBACK; {begin_sql}; {WITHDRAWAL}; SAVEPOINT second; SAVEPOINT third;
+             INSERT INTO terms VALUES ('paid'); PRAGMA shrink_memory"
+        );
+        scenario.connection.execute_batch(&sql).unwrap();
+        scenario.run_during_outage(|| {
+            assert_fails(&scenario.connection, "RELEASE second", SQLITE_IOERR_READ);
+        });
+        scenario.assert_refuses_statements();
+        assert_fails(&scenario.connection, commit_sql, SQLITE_IOERR_WRITE);
+        scenario.assert_recovered();
+    }
+}
+
+#[test]
+fn release_that_a_commit_hook_rejects_fails_its_transaction() {
+    let mut scenario = Scenario::new("SAVEPOINT first");
+    scenario.connection.commit_hook(Some(|| true)).unwrap();
+    assert_fails(&scenario.connection, "RELEASE first", SQLITE_CONSTRAINT_COMMITHOOK);
+    scenario.connection.commit_hook(None::<fn() -> bool>).unwrap();
+    scenario.assert_refuses_statements();
+    assert_fails(&scenario.connection, "RELEASE first", SQLITE_IOERR_WRITE);
+    scenario.assert_recovered();
+}
+
+#[test]
+fn release_of_an_unknown_savepoint_keeps_the_transaction_usable() {
+    let scenario = Scenario::new("SAVEPOINT first");
+    assert_fails(&scenario.connection, "RELEASE second", SQLITE_ERROR);
+    scenario.connection.execute_batch("RELEASE first").unwrap();
+    assert_eq!(get_total(&scenario.observer), 999);
+}
+
 #[test]
 fn rollback_to_the_savepoint_that_began_the_transaction_revives_it() {
     let scenario = Scenario::new("SAVEPOINT \"the \"\"first\"\"\"; SAVEPOINT second");

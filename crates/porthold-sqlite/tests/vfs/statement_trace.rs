@@ -107,6 +107,26 @@ fn lock_that_cannot_be_released_fails_only_a_stale_read() {
 }
 
 #[test]
+fn write_that_is_refused_for_a_stale_snapshot_fails_its_transaction() {
+    let primary = Cluster::new().start_primary();
+    let (writer, mut connection) = (primary.create_accounts(10), primary.connect());
+    connection.execute_batch(&format!("CREATE TABLE temp.totals (total); {CREATE_RTREE}")).unwrap();
+    unwrap_rtree(&connection);
+    let deny_pragmas = |context: AuthContext<'_>| match context.action {
+        AuthAction::Pragma { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    };
+    connection.authorizer(Some(deny_pragmas)).unwrap();
+    connection.execute_batch(CONFLICT).unwrap_err();
+    connection.execute_batch("SELECT porthold_token(); BEGIN").unwrap();
+    writer.execute_batch(DEPOSIT).unwrap();
+    assert_fails(&connection, &format!("INSERT INTO totals {SUM}"), SQLITE_BUSY_SNAPSHOT);
+    assert_fails(&connection, DEPOSIT, SQLITE_IOERR_WRITE);
+    connection.execute_batch("ROLLBACK").unwrap();
+    assert_eq!(get_total(&connection), 1_001);
+}
+
+#[test]
 fn open_transaction_reads_nothing_once_its_compute_has_stopped() {
     let cluster = Cluster::new();
     let primary = cluster.start_primary();
