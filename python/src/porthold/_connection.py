@@ -1,11 +1,13 @@
 """A subclass of the sqlite3 module's connection."""
 
+import contextlib
 import sqlite3
 import threading
 import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, Literal, TypeVar
 
+from ._blob import Blob
 from ._cluster_file import NodeSelection
 from ._cursor import Cursor
 from ._extension import add_reason, has_storage_error_code, raise_late_write_error
@@ -41,7 +43,7 @@ class Connection(sqlite3.Connection):
     """A connection whose errors have Porthold's reason, with the methods of a session.
 
     Once an error has rolled back the application's transaction, every statement fails until the
-    application ends it too. An unfinished cursor keeps its snapshot only for itself.
+    application ends it too. An unfinished cursor or blob keeps its snapshot only for itself.
     """
 
     # Set by `porthold.connect`.
@@ -53,13 +55,14 @@ class Connection(sqlite3.Connection):
         self._transaction = Transaction()
         # Whether SQLite's transaction, if it has one, is that of `_run_in_own_transaction`.
         self._has_own_transaction = False
-        # The cursors whose statements may be unfinished, by `id`.
-        self._cursors: dict[int, weakref.ref[Cursor]] = {}
+        # The cursors and blobs whose statements may be unfinished, by `id`.
+        self._cursors: dict[int, weakref.ref[Cursor | Blob]] = {}
         try:
             super().__init__(*arguments, **options)
         except sqlite3.Error as error:
             error.args = (str(error).removeprefix(_OPEN_ERROR_PREFIX),)
             raise
+        self._set_cursor_snapshots("refuse")
 
     @property
     def in_transaction(self) -> bool:
@@ -102,8 +105,14 @@ class Connection(sqlite3.Connection):
     def backup(self, *arguments: Any, **options: Any) -> None:
         self._run_method(super().backup, arguments, options)
 
-    def blobopen(self, *arguments: Any, **options: Any) -> sqlite3.Blob:
-        return self._run_method(super().blobopen, arguments, options)
+    def blobopen(self, *arguments: Any, **options: Any) -> Any:
+        blob = self._run_method(super().blobopen, arguments, options)
+        # A writable blob cannot outlive its transaction.
+        if not options.get("readonly"):
+            return blob
+        wrapper = Blob(self, blob)
+        self._add_cursor(wrapper)
+        return wrapper
 
     def serialize(self, *arguments: Any, **options: Any) -> bytes:
         return self._run_method(super().serialize, arguments, options)
@@ -160,7 +169,13 @@ class Connection(sqlite3.Connection):
     def _run_method(
         self, method: Callable[..., _Result], arguments: tuple[Any, ...], options: dict[str, Any]
     ) -> _Result:
-        return self._run_call(Statement(Kind.OTHER), lambda: method(*arguments, **options))
+        def check_and_call() -> _Result:
+            # The extension checks the snapshot only as a statement starts.
+            if self._transaction.is_empty or not self._transaction.is_open:
+                self._execute_control("SELECT 1 FROM sqlite_schema LIMIT 0")
+            return method(*arguments, **options)
+
+        return self._run_call(Statement(Kind.OTHER), check_and_call)
 
     def _run_call(
         self, statement: Statement, function: Callable[..., _Result], *arguments: Any
@@ -183,7 +198,10 @@ class Connection(sqlite3.Connection):
                 self._buffer_cursors()
             if is_end:
                 transaction.expect_end()
+            shares_snapshot = is_nested and bool(self._cursors) and not transaction.is_open
             try:
+                if shares_snapshot:
+                    self._set_cursor_snapshots("share")
                 result = self._call_sqlite(function, *arguments)
                 # The savepoints of a script are unknown.
                 may_commit = statement.kind in (Kind.SCRIPT, Kind.RELEASE)
@@ -192,7 +210,15 @@ class Connection(sqlite3.Connection):
                 transaction.record_success(statement)
                 return result
             finally:
+                if shares_snapshot:
+                    self._set_cursor_snapshots("refuse")
                 self._update_transaction()
+
+    def _set_cursor_snapshots(self, mode: Literal["refuse", "share"]) -> None:
+        """Sets whether a statement fails if an unfinished cursor keeps it on an outdated snapshot."""
+        # The application's authorizer can deny pragmas.
+        with contextlib.suppress(sqlite3.DatabaseError):
+            self._execute_control(f"PRAGMA porthold_cursor_snapshots={mode}")
 
     def _call_sqlite(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
         try:
@@ -274,14 +300,14 @@ class Connection(sqlite3.Connection):
     def _execute_control(self, sql: str) -> None:
         self._call_sqlite(sqlite3.Cursor(self).execute, sql)
 
-    def _add_cursor(self, cursor: Cursor) -> None:
+    def _add_cursor(self, cursor: Cursor | Blob) -> None:
         self._cursors[id(cursor)] = weakref.ref(cursor)
 
     def _has_cursor(self, cursor: Cursor) -> bool:
         reference = self._cursors.get(id(cursor))
         return reference is not None and reference() is cursor
 
-    def _remove_cursor(self, cursor: Cursor) -> None:
+    def _remove_cursor(self, cursor: Cursor | Blob) -> None:
         self._cursors.pop(id(cursor), None)
 
     def _buffer_cursors(self) -> None:

@@ -65,14 +65,14 @@ def start_server(cluster_file, node, *options):
         return f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
-def create_client():
+def create_client(timeout_s=60):
     """Returns a function that gets a URL with its own cookie jar, and returns the body or status."""
     handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor()
     opener = urllib.request.build_opener(*handlers)
 
     def get_body(url):
         try:
-            return opener.open(url, timeout=60).read().decode()
+            return opener.open(url, timeout=timeout_s).read().decode()
         except urllib.error.HTTPError as error:
             return f"HTTP {error.code}"
 

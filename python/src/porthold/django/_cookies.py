@@ -6,6 +6,7 @@ cache. So each token is in its cookie's name, and no response can replace it wit
 
 import contextlib
 import re
+from collections.abc import Iterator, Set
 from typing import Any
 
 from django.conf import settings
@@ -13,13 +14,12 @@ from django.core import signing
 from django.http import HttpRequest, HttpResponseBase
 from django.utils.cache import patch_cache_control
 
-from ._session import DATABASE_KEY_LENGTH, NAME_KEY_LENGTH, Session, Token
+from ._session import DATABASE_KEY_LENGTH, NAME_KEY_LENGTH, History, Session, Token
 
-_TOKEN_NAME_PATTERN = re.compile(
-    rf"porthold_([0-9a-f]{{{NAME_KEY_LENGTH + DATABASE_KEY_LENGTH}}})_([0-9a-f]{{1,16}})"
-)
+_KEY_PATTERN = f"([0-9a-f]{{{NAME_KEY_LENGTH + DATABASE_KEY_LENGTH}}})"
+_TOKEN_NAME_PATTERN = re.compile(f"porthold_{_KEY_PATTERN}_([0-9a-f]{{1,16}})")
 # Its client has got a streaming body, which can read after its cookies are sent.
-_STREAM_COOKIE_NAME = "porthold_stream"
+_STREAM_NAME_PATTERN = re.compile(f"porthold_stream_{_KEY_PATTERN}_([0-9a-f]+)")
 # Parallel requests leave a cookie each until the next request, so cookies are short. This is 72 bits.
 _SIGNATURE_LENGTH = 12
 # The most tokens of a database that a client keeps, if its requests check none of them.
@@ -36,13 +36,18 @@ class _Signer(signing.Signer):
 
 def read_session(request: HttpRequest) -> Session:
     """Ignores a cookie with a wrong signature, whose token could make every request time out."""
-    tokens = []
+    return Session(
+        [Token(key, int(lsn, 16)) for key, lsn in _parse_names(request, _TOKEN_NAME_PATTERN)],
+        [History(*groups) for groups in _parse_names(request, _STREAM_NAME_PATTERN)],
+    )
+
+
+def _parse_names(request: HttpRequest, pattern: re.Pattern[str]) -> Iterator[tuple[str, ...]]:
     for name, signature in request.COOKIES.items():
-        if match := _TOKEN_NAME_PATTERN.fullmatch(name):
+        if match := pattern.fullmatch(name):
             with contextlib.suppress(signing.BadSignature):
                 _Signer().unsign(f"{name}:{signature}")
-                tokens.append(Token(match[1], int(match[2], 16)))
-    return Session(tokens, needs_end_lsn=_STREAM_COOKIE_NAME in request.COOKIES)
+                yield match.groups()
 
 
 def write_tokens(
@@ -54,32 +59,45 @@ def write_tokens(
         if old_tokens == set(new_tokens):
             continue
         for token in old_tokens.difference(new_tokens):
-            response.delete_cookie(
-                _format_name(token),
-                domain=settings.SESSION_COOKIE_DOMAIN,
-                samesite=settings.SESSION_COOKIE_SAMESITE or None,
-            )
+            _delete_cookie(response, _format_name(token))
         # The highest is set even if the request had it, so a replay never only deletes.
         if new_tokens:
-            name = _format_name(new_tokens[-1])
-            _set_cookie(response, name, _Signer().signature(name))
+            _set_cookie(response, _format_name(new_tokens[-1]))
         # A replay would delete another client's lost token, before that client is told.
         if old_tokens and not (new_tokens and new_tokens[-1] >= max(old_tokens)):
             patch_cache_control(response, private=True)
 
 
-def write_stream_cookie(response: HttpResponseBase) -> None:
-    _set_cookie(response, _STREAM_COOKIE_NAME, "1")
+def write_histories(
+    response: HttpResponseBase, ended_histories: Set[History], new_histories: Set[History]
+) -> None:
+    for history in ended_histories:
+        _delete_cookie(response, _format_stream_name(history))
+        patch_cache_control(response, private=True)
+    for history in new_histories:
+        _set_cookie(response, _format_stream_name(history))
+
+
+def _format_stream_name(history: History) -> str:
+    return f"porthold_stream_{history.key}_{history.incarnation_key}"
 
 
 def _format_name(token: Token) -> str:
     return f"porthold_{token.key}_{token.lsn:x}"
 
 
-def _set_cookie(response: HttpResponseBase, name: str, value: str) -> None:
+def _delete_cookie(response: HttpResponseBase, name: str) -> None:
+    response.delete_cookie(
+        name,
+        domain=settings.SESSION_COOKIE_DOMAIN,
+        samesite=settings.SESSION_COOKIE_SAMESITE or None,
+    )
+
+
+def _set_cookie(response: HttpResponseBase, name: str) -> None:
     response.set_cookie(
         name,
-        value,
+        _Signer().signature(name),
         domain=settings.SESSION_COOKIE_DOMAIN,
         secure=settings.SESSION_COOKIE_SECURE,
         httponly=True,

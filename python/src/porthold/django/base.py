@@ -16,7 +16,15 @@ from .._connection import Connection, add_base_class
 from .._extension import EXTENSION_PATH, load_extension
 from .._statement import Kind, Statement
 from .._uri import DEFAULT_TIMEOUT, create_uri
-from ._session import NAME_KEY_LENGTH, Session, Token, create_key, join_sessions
+from ._session import (
+    NAME_KEY_LENGTH,
+    History,
+    Session,
+    Token,
+    create_history,
+    create_key,
+    join_sessions,
+)
 from ._testing import TEST_NAME_PREFIX, DatabaseCreation, is_running_tests
 
 _URI_OPTIONS = ("cluster", "node", "read_only", "timeout")
@@ -85,6 +93,13 @@ class SessionConnection(Connection):
 
     # None until Django has initialized the connection.
     database: "DatabaseWrapper | None" = None
+    # The sessions of concurrent requests mostly have one token.
+    _last_waited_token: int | None = None
+
+    def wait_for_token(self, token: int) -> None:
+        if token != self._last_waited_token:
+            super().wait_for_token(token)
+            self._last_waited_token = token
 
     def _run_call(self, statement: Statement, function: Callable[..., Any], *arguments: Any) -> Any:
         run_call = functools.partial(super()._run_call, statement, function, *arguments)
@@ -115,6 +130,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     # The key of the open connection's database in a session.
     key = ""
+    history = History("", "")
     # The node of the open connection, or None for a test database.
     _selection: NodeSelection | None = None
     # The sessions whose tokens the current or last transaction has waited for.
@@ -144,7 +160,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
         if self.is_in_memory_db():
             return super().get_new_connection(conn_params)
         self._selection = selection = _select_node(self.settings_dict)
-        self.key = create_key(str(self.settings_dict["NAME"]), selection.cluster_file.database_id)
+        self.history = create_history(str(self.settings_dict["NAME"]), selection.cluster_file)
+        self.key = self.history.key
         uri = _create_settings_uri(self.settings_dict, selection)
         connection = super().get_new_connection({**conn_params, "database": uri})
         connection.database = self
@@ -273,6 +290,19 @@ class DatabaseWrapper(base.DatabaseWrapper):
     def wait_for_lsn(self, lsn: int) -> None:
         self.connection.wait_for_token(lsn)
 
+    def get_visible_lsn(self) -> int:
+        return int(self.connection.get_token())
+
+    def find_history(self) -> History | None:
+        """Returns the history that the next query would read, without opening a connection."""
+        if self.is_in_memory_db() or is_running_tests():
+            return None
+        try:
+            cluster_file = read_cluster_file(self.settings_dict["OPTIONS"]["cluster"])
+        except (KeyError, sqlite3.OperationalError):
+            return self.history if self._is_open() else None
+        return create_history(str(self.settings_dict["NAME"]), cluster_file)
+
     def query_end_lsn(self) -> int:
         """Returns a token that covers every acknowledged commit, as that of a new connection does."""
         assert self._selection is not None
@@ -280,11 +310,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
         with contextlib.closing(Connection(uri, uri=True)) as connection:
             return connection.get_token()
 
-    def is_possible_import_source(self, token: Token) -> bool:
-        """Returns whether `token`, which has another key, may be from before an import.
-
-        An import keeps the name, and continues above every LSN of its source.
-        """
-        if token.key[:NAME_KEY_LENGTH] != self.key[:NAME_KEY_LENGTH]:
-            return False
-        return token.key not in _list_configured_keys() and token.lsn <= self.connection.get_token()
+    def is_possible_import_source(self, key: str) -> bool:
+        """Returns whether `key`, which is another's, may be from before an import. That keeps the name."""
+        has_same_name = key[:NAME_KEY_LENGTH] == self.key[:NAME_KEY_LENGTH]
+        return has_same_name and key not in _list_configured_keys()

@@ -1,18 +1,20 @@
 """Carries a client's session tokens from one request to the next, in signed cookies."""
 
 import contextlib
+import io
 import sqlite3
 
 from django.core.handlers.exception import response_for_exception
+from django.core.handlers.wsgi import WSGIRequest
 from django.db import DatabaseError, OperationalError, connections
 from django.http import HttpRequest, HttpResponseBase
 from django.utils.deprecation import MiddlewareMixin
 
-from ._cookies import read_session, write_stream_cookie, write_tokens
-from ._session import Session, finish_request, start_request
+from ._cookies import read_session, write_histories, write_tokens
+from ._session import History, Session, add_background_tokens, finish_request, start_request
 from .base import DatabaseWrapper
 
-# The key in `request.META` of the session, and of the tokens that it started with.
+# The key in `request.META` of the session, and of the tokens and histories that it started with.
 _META_KEY = "porthold.session"
 
 
@@ -21,40 +23,61 @@ class SessionTokenMiddleware(MiddlewareMixin):
 
     def process_request(self, request: HttpRequest) -> None:
         session = read_session(request)
-        request.META[_META_KEY] = session, session.tokens
-        start_request(session)
+        request.META[_META_KEY] = session, session.tokens, session.streamed_histories
+        # Under ASGI, the request's thread also runs the queries of each task that it has started.
+        start_request(session, has_own_thread=isinstance(request, WSGIRequest))
 
     def process_response(
         self, request: HttpRequest, response: HttpResponseBase
     ) -> HttpResponseBase:
-        session, received_tokens = request.META.pop(_META_KEY)
+        session, received_tokens, received_histories = request.META.pop(_META_KEY)
         if _can_read_in_body(response):
             _check_tokens(session)
         if session.unreported_error is not None and response.status_code < 500:
             response = _create_lost_token_response(request, session)
+        add_background_tokens(session)
+        new_histories = session.streamed_histories - received_histories
         if _can_read_in_body(response):
-            write_stream_cookie(response)
+            new_histories |= _list_histories()
             closers = response._resource_closers  # type: ignore[attr-defined]
             closers.append(lambda: finish_request(session))
         else:
             finish_request(session)
         write_tokens(response, received_tokens, session.tokens)
+        write_histories(response, received_histories - session.streamed_histories, new_histories)
         return response
 
 
 def _can_read_in_body(response: HttpResponseBase) -> bool:
-    return response.streaming and getattr(response, "file_to_stream", None) is None
+    return response.streaming and not _is_plain_file(getattr(response, "file_to_stream", None))
+
+
+def _is_plain_file(file: object) -> bool:
+    """The `read` of any other object can run a query."""
+    if isinstance(file, io.BufferedReader | io.BufferedRandom):
+        return _is_plain_file(file.raw)
+    # Django's `File` and a named temporary file wrap another.
+    if (inner_file := getattr(file, "file", None)) is not None:
+        return _is_plain_file(inner_file)
+    return isinstance(file, io.FileIO | io.BytesIO)
 
 
 def _check_tokens(session: Session) -> None:
     """Finds a lost token while its cookie can still be deleted."""
-    if not session.tokens:
+    if not session.tokens and not session.streamed_histories:
         return
-    for database in connections.all():
-        if isinstance(database, DatabaseWrapper):
-            # If the body uses the database, it gets the error of an outage itself.
-            with contextlib.suppress(DatabaseError, sqlite3.Error):
-                database.check_session(session)
+    for database in _list_databases():
+        # If the body uses the database, it gets the error of an outage itself.
+        with contextlib.suppress(DatabaseError, sqlite3.Error):
+            database.check_session(session)
+
+
+def _list_databases() -> list[DatabaseWrapper]:
+    return [database for database in connections.all() if isinstance(database, DatabaseWrapper)]
+
+
+def _list_histories() -> set[History]:
+    return {history for database in _list_databases() if (history := database.find_history())}
 
 
 def _create_lost_token_response(request: HttpRequest, session: Session) -> HttpResponseBase:
