@@ -5,6 +5,7 @@ Its old row already has the new value, so SQLite changes no page, and the commit
 --control: the URI has no `consistency`.
 """
 
+# cores: 2
 import signal
 
 import cluster

@@ -4,6 +4,7 @@ SQLite's pragmas turn a failed read into a row, and FTS4's check turns it into `
 `--control` does not pause the page nodes.
 """
 
+# cores: 2
 import sqlite3
 
 import cluster
@@ -30,7 +31,7 @@ def is_right(result):
 def main():
     options = ("--replicas", 0, "--set", "prewarm=false", "--set", "readahead=false")
     with cluster.Cluster(*options).create() as nodes:
-        parameters = "node=primary&role=primary&timeout_ms=500"
+        parameters = "node=primary&role=primary"
         connection = sqlite_support.connect_database(nodes.file, parameters)
         connection.executescript(SCHEMA)
         sql = "SELECT pageno FROM dbstat WHERE name = 'notes_content' AND pagetype = 'leaf'"
@@ -43,7 +44,7 @@ def main():
         for page in set(range(page_count + 1)) - {uncached_page}:
             nodes.connect("primary").check_call("PAGE.READ", page, 0, 8)
         with sqlite_support.pause_nodes(nodes, [] if sqlite_support.IS_CONTROL else nodes.pages):
-            connection = sqlite_support.connect_database(nodes.file, parameters)
+            connection = sqlite_support.connect_database(nodes.file, f"{parameters}&timeout_ms=500")
             results = [run_check(connection, sql) for sql in CHECKS]
         print(results)
         return int(not all(map(is_right, results)))

@@ -1,5 +1,6 @@
 """Cuts the primary from every page node. A candidate reaches all nodes. `--control` also kills the primary."""
 
+# cores: 4
 import sys
 import time
 

@@ -12,7 +12,7 @@ import cluster
 import sqlite_support
 from lost_commit_support import restart_with_sqlite
 
-PARAMETERS = "node=primary&role=primary&timeout_ms=1000"
+PARAMETERS = "node=primary&role=primary"
 SCHEMA = "CREATE TABLE notes AS SELECT zeroblob(100000) AS text"
 PRAGMAS = ["user_version", "user_version=2", "APPLICATION_ID", "schema_version", "data_version", "freelist_count"]
 
@@ -30,7 +30,7 @@ def main():
     with cluster.Cluster("--replicas", 0, "--set", "prewarm=false", "--set", "readahead=false").create() as nodes:
         sqlite_support.connect_database(nodes.file, PARAMETERS).executescript(SCHEMA)
         nodes.connect("primary").check_call("CACHE.CLEAR")
-        connection = sqlite_support.connect_database(nodes.file, PARAMETERS)
+        connection = sqlite_support.connect_database(nodes.file, f"{PARAMETERS}&timeout_ms=1000")
         connection.execute("BEGIN")
         # Python keeps the compiled statements.
         assert list_successful_pragmas(connection) == PRAGMAS

@@ -14,10 +14,10 @@ import sqlite_support
 
 def main():
     with cluster.Cluster("--replicas", 0).create() as nodes:
-        parameters = "node=primary&role=primary&timeout_ms=1000"
+        parameters = "node=primary&role=primary"
         writer = sqlite_support.connect_database(nodes.file, parameters)
         writer.execute("CREATE TABLE accounts (id)")
-        reader = sqlite_support.connect_database(nodes.file, parameters)
+        reader = sqlite_support.connect_database(nodes.file, f"{parameters}&timeout_ms=1000")
         reader.execute("SELECT * FROM accounts").fetchall()
         writer.executescript("CREATE TABLE refunds (id); INSERT INTO refunds VALUES (1)")
         with sqlite_support.pause_nodes(nodes, [] if sqlite_support.IS_CONTROL else nodes.logs):

@@ -3,6 +3,7 @@
 --control: the caller's connection starts the queue.
 """
 
+# cores: 2
 import sqlite3
 import threading
 import time

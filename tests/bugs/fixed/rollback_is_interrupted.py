@@ -8,7 +8,7 @@ import sqlite3
 import cluster
 import sqlite_support
 
-PARAMETERS = "node=primary&role=primary&timeout_ms=1000"
+PARAMETERS = "node=primary&role=primary"
 SCHEMA = """CREATE TABLE accounts (id, balance); INSERT INTO accounts VALUES (1, 100), (2, 100), (3, 100);
 CREATE TABLE filler AS SELECT zeroblob(100000) AS data; CREATE VIRTUAL TABLE notes USING fts5(text)"""
 SEARCH = "SELECT count(*) FROM notes('refund')"
@@ -27,7 +27,7 @@ def main():
         other = sqlite_support.connect_database(nodes.file, PARAMETERS, timeout=3)
         other.executescript(SCHEMA)
         nodes.connect("primary").check_call("CACHE.CLEAR")
-        connection = sqlite_support.connect_database(nodes.file, PARAMETERS)
+        connection = sqlite_support.connect_database(nodes.file, f"{PARAMETERS}&timeout_ms=1000")
         cursor = connection.execute("SELECT id FROM accounts")
         cursor.fetchone()
         connection.execute("BEGIN IMMEDIATE")

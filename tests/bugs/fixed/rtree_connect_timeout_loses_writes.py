@@ -5,6 +5,7 @@ SQLite's `rtreeSqlInit` overwrites that read's error and leaves its statements N
 connected again. `--control` does not pause the page nodes.
 """
 
+# cores: 2
 import contextlib
 import sqlite3
 
@@ -20,10 +21,10 @@ LOOKUP = "SELECT id FROM shops WHERE id = 1"
 
 def main():
     with cluster.Cluster("--replicas", 0).create() as nodes:
-        parameters = "node=primary&role=primary&timeout_ms=1000"
+        parameters = "node=primary&role=primary"
         other = sqlite_support.connect_database(nodes.file, parameters)
         other.executescript(SCHEMA)
-        connection = sqlite_support.connect_database(nodes.file, parameters)
+        connection = sqlite_support.connect_database(nodes.file, f"{parameters}&timeout_ms=1000")
         connection.execute("SELECT count(*) FROM sqlite_schema").fetchall()
         # Any commit of another connection empties SQLite's own cache.
         other.execute("PRAGMA user_version = 1")

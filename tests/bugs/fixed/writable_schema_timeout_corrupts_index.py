@@ -4,6 +4,7 @@ SQLite would ignore the error of the schema load, and keep the part that it has 
 skip the indexes of the rest. `--control` does not pause the page nodes.
 """
 
+# cores: 2
 import contextlib
 import sqlite3
 
@@ -14,7 +15,7 @@ import sqlite_support
 def main():
     options = ("--replicas", 0, "--set", "prewarm=false", "--set", "readahead=false")
     with cluster.Cluster(*options).create() as nodes:
-        parameters = "node=primary&role=primary&timeout_ms=500"
+        parameters = "node=primary&role=primary"
         other = sqlite_support.connect_database(nodes.file, parameters)
         other.executescript("PRAGMA page_size = 8192; CREATE TABLE payments (reference)")
         for index in range(4):
@@ -27,7 +28,7 @@ def main():
         nodes.start_node("primary", "--cold")
         assert cluster.wait_until(nodes.find_primary, 30) is not None
         nodes.connect("primary").check_call("PAGE.READ", first_leaf, 0, 8)
-        connection = sqlite_support.connect_database(nodes.file, parameters)
+        connection = sqlite_support.connect_database(nodes.file, f"{parameters}&timeout_ms=500")
         connection.execute("PRAGMA writable_schema = ON")
         with sqlite_support.pause_nodes(nodes, [] if sqlite_support.IS_CONTROL else nodes.pages):
             with contextlib.suppress(sqlite3.OperationalError):

@@ -29,15 +29,15 @@ support.load_extension()
 errors = set()
 options = ["--replicas", 1, "--shards", 1, "--set", f"unix_socket_directory={tempfile.mkdtemp()}"]
 with cluster.Cluster(*options, has_network=True).create() as nodes:
-    uri = f"file:bank?vfs=porthold&cluster={nodes.file}&node=replica-0&role=primary&timeout_ms=500"
-    connection = sqlite3.connect(uri, uri=True, isolation_level=None, timeout=0.5)
-    connection.executescript("CREATE TABLE accounts (balance); INSERT INTO accounts VALUES (0)")
+    uri = f"file:bank?vfs=porthold&cluster={nodes.file}&node=replica-0&role=primary"
+    sqlite3.connect(uri, uri=True).executescript("CREATE TABLE accounts (balance); INSERT INTO accounts VALUES (0)")
+    connection = sqlite3.connect(f"{uri}&timeout_ms=500", uri=True, isolation_level=None, timeout=0.5)
     forwarded_commit = ["PRIMARY", 500, "TXN.COMMIT", "probe", "CHECKMIN", 9000, 0, 0]
 
     def is_forwarding():
         return isinstance(nodes.try_call("replica-0", *forwarded_commit), int)
 
-    assert is_forwarding()
+    assert cluster.wait_until(is_forwarding, 60) is not None
     links = [("replica-0", "primary"), ("primary", "replica-0")]
     nodes.network.cut_links(links)
     assert cluster.wait_until(lambda: try_write(connection), PARTITION_SECONDS) is None, (
