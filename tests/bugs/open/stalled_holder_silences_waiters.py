@@ -11,7 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from sqlite_support import IS_CONTROL, pause_nodes
 from support import exit_with_result
 
@@ -19,7 +19,7 @@ with Cluster("--replicas", 3, "--shards", 1, "--cache-size", "8MiB").create() as
     command = [Path(os.environ["DRIVER_DIRECTORY"], "lock_holder_driver"), nodes.file, "replica-2" if IS_CONTROL else "replica-0"]
     driver = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert driver.stdout.readline() == "waiting\n"
-    assert nodes.get_metrics("primary")["write_lock_waiters"] == 2
+    assert wait_until(lambda: nodes.get_metrics("primary").get("write_lock_waiters") == 2, 30) is not None
     with pause_nodes(nodes, nodes.logs):
         print(file=driver.stdin, flush=True)
         time.sleep(6)
