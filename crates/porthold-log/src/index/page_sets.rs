@@ -12,6 +12,7 @@ use itertools::Either;
 use porthold_core::{CompactChangedPages, Lsn, Result};
 use porthold_protocol::log_codec::{Packet, encode_page_set};
 use porthold_protocol::wire::LogPageSet;
+use porthold_server::run_in_time_slices;
 
 use super::page_union::merge_pages;
 use super::run::Run;
@@ -98,7 +99,7 @@ impl PageSetCache {
         let sources = sources[first..].to_vec();
         let source_count = sources.len();
         let page_count = sources.iter().map(|source| source.get_header().page_count).sum();
-        let merge = move || merge_page_sources(&sources, after_lsn, end_lsn);
+        let merge = move || run_in_time_slices(|| merge_page_sources(&sources, after_lsn, end_lsn));
         let packet = porthold_net::run_blocking(merge).boxed().shared();
         self.merged_page_count += page_count;
         self.sets.push(CachedSet {
