@@ -22,6 +22,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [last-written-index](design/last-written-index.md): How to bound the last change of 390 million pages in 64 MiB.
 - [roll-forward](design/roll-forward.md): A miss applies log records to an older image instead of waiting for the page service.
 - [page-sets](design/page-sets.md): A starting compute loads the lag window's changed pages as one compressed set.
+- [page-sets-in-a-mass-restart](design/page-sets-in-a-mass-restart.md): Page sets leave the log's workers, and a failed log read is repeated.
 - [eviction](design/eviction.md): LRU with a self-tuned bonus for frequency.
 - [dense-extents](design/dense-extents.md): Adjacent pages that are missed at random are prefetched together.
 - [load-state-machine](design/load-state-machine.md): One state machine builds a page from an image and two sources of records.

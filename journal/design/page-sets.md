@@ -113,3 +113,7 @@ Now the sets extend to the lowest position that a miss has found on another shar
 
 The tests of the coding, the shared merge and the connection were written with their code, and not run against 23d1ca3. The
 tests of the sorted arrays went with the arrays.
+
+## Later
+
+[page-sets-in-a-mass-restart.md](page-sets-in-a-mass-restart.md) moves the sets off the log's workers, and extends one set to 11 GiB.
