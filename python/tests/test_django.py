@@ -1,15 +1,19 @@
 """Tests the engine and the middleware, without a server."""
 
+import asyncio
 import contextlib
+import gc
 import unittest
+import weakref
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
 import django.conf
 import porthold
+from asgiref.sync import sync_to_async
 from django.db import DatabaseError, connections, transaction
 from django.http import HttpResponse
-from django.test import RequestFactory
+from django.test import AsyncRequestFactory, RequestFactory
 from fixture import TIMEOUT_SECONDS, Cluster
 
 CONFLICT = "INSERT OR ROLLBACK INTO accounts VALUES (1, 0)"
@@ -74,6 +78,34 @@ def send_request(cookies, sql=None):
     return {name: cookie.value for name, cookie in response.cookies.items()}
 
 
+def run_concurrent_asgi_requests():
+    """One request waits while another writes, and is then cancelled, as by its client's disconnect."""
+    from porthold.django.middleware import SessionTokenMiddleware
+
+    async def run_requests():
+        started = asyncio.get_running_loop().create_future()
+
+        async def wait_forever(request):
+            started.set_result(weakref.ref(request.META["porthold.session"][0]))
+            await asyncio.Event().wait()
+
+        async def deposit(_):
+            return HttpResponse(await sync_to_async(execute_sql)(DEPOSIT))
+
+        middleware = SessionTokenMiddleware(wait_forever)
+        task = asyncio.create_task(middleware(AsyncRequestFactory().get("/")))
+        get_session = await started
+        await SessionTokenMiddleware(deposit)(AsyncRequestFactory().get("/"))
+        token_count = len(get_session().tokens)
+        task.cancel()
+        await asyncio.wait([task])
+        return token_count, get_session, await sync_to_async(lambda: connections["default"])()
+
+    token_count, get_session, _database = asyncio.run(run_requests())
+    gc.collect()
+    return token_count, get_session() is None
+
+
 class DjangoTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
@@ -114,3 +146,6 @@ class DjangoTest(unittest.TestCase):
         unchecked_cookies = self.call(send_request, cookies)
         self.assertEqual(list(unchecked_cookies.values()), [""] * 12 + [value])
         self.assertEqual(self.call(send_request, cookies, "SELECT 1"), deletions | {name: value})
+
+    def test_asgi_query_joins_another_request_and_keeps_no_reference_to_it(self):
+        self.assertEqual(self.call(run_concurrent_asgi_requests), (1, True))

@@ -9,6 +9,8 @@ use std::ptr::{null, null_mut};
 use jni_sys::{JNI_OK, JNI_VERSION_1_2, JNIEnv, JavaVM, jint, jsize, jvalue};
 
 const FRAME_PREFIX: &str = "org.sqlite.SQLiteConnection.";
+/// It runs `BEGIN` and `COMMIT` after a statement in autocommit mode, and ignores an error of the first.
+const AUTOCOMMIT_FRAME: &str = "org.sqlite.core.DB.ensureAutoCommit(";
 /// The most references that [`format_stack_trace`] creates.
 const LOCAL_REFERENCE_COUNT: jint = 5;
 
@@ -45,7 +47,10 @@ impl JdbcMethod {
     }
 
     fn parse_stack_trace(text: &str) -> Option<Self> {
-        let (_, frames) = text.split_once(FRAME_PREFIX)?;
+        let (inner_frames, frames) = text.split_once(FRAME_PREFIX)?;
+        if inner_frames.contains(AUTOCOMMIT_FRAME) {
+            return None;
+        }
         match frames.split_once('(')?.0 {
             "commit" => Some(Self::Commit),
             "rollback" => Some(Self::Rollback),
@@ -142,6 +147,7 @@ fn finds_the_innermost_method_of_the_connection() {
             vec![driver_frame("setAutoCommit"), driver_frame("commit")],
             Some(JdbcMethod::SetAutoCommit),
         ),
+        (vec![format!("{AUTOCOMMIT_FRAME}DB.java:2)"), driver_frame("setAutoCommit")], None),
         (vec![driver_frame("<init>")], None),
         (vec!["Application.commit(Application.java:1)".into()], None),
     ] {

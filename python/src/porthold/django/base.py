@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import sqlite3
+import weakref
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -133,8 +134,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
     history = History("", "")
     # The node of the open connection, or None for a test database.
     _selection: NodeSelection | None = None
-    # The sessions whose tokens the current or last transaction has waited for.
-    _sessions: Iterable[Session] = ()
+    # The sessions whose tokens the current or last transaction has waited for. That of a cancelled
+    # request counts as in progress until it is freed.
+    _sessions: Iterable[weakref.ref[Session]] = ()
     _needs_rollback = False
     # Whether the application has called `set_rollback(True)`.
     _is_rollback_requested = False
@@ -255,7 +257,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
         """Before a transaction, waits for all that its sessions have read or written elsewhere."""
         # If the wait fails, a higher token must not replace one that was never checked.
         self._sessions = ()
-        self._sessions = join_sessions(self)
+        self._sessions = [weakref.ref(session) for session in join_sessions(self)]
 
     def check_session(self, session: Session) -> None:
         """Opens the connection, and waits for the tokens of `session`."""
@@ -284,8 +286,9 @@ class DatabaseWrapper(base.DatabaseWrapper):
         """Raises the token of each session of the current or last transaction."""
         if self._sessions:
             token = Token(self.key, self.connection.get_token())
-            for session in self._sessions:
-                session.raise_token(token)
+            for reference in self._sessions:
+                if (session := reference()) is not None:
+                    session.raise_token(token)
 
     def wait_for_lsn(self, lsn: int) -> None:
         self.connection.wait_for_token(lsn)
