@@ -34,7 +34,8 @@ fn add_reports(random: &mut StdRng, index: u64, share: f64, page: u64) -> u64 {
     if random.random_bool(share) { FIRST_REPORT_PAGE + index } else { page }
 }
 
-const WORKLOADS: [(&str, Workload); 9] = [
+const WORKLOADS: [(&str, Workload); 10] = [
+    ("7.2 caches, drift", |random, index| index / 340 + random.random_range(0..CAPACITY * 36 / 5)),
     ("Six caches, slow drift", |random, index| draw_drifting(random, index, 6, 1000)),
     ("Six caches, fast drift", |random, index| draw_drifting(random, index, 6, 50)),
     ("Six caches, 20% reports", |random, index| {

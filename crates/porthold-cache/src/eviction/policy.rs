@@ -27,9 +27,9 @@ const BONUS_TICKS: [[i64; FREQUENCY_COUNT]; 3] =
 const SCAN_BONUS: i64 = -(1 << 56);
 pub(super) const WEIGHT_COUNT: usize = BONUS_TICKS.len();
 /// How many times faster a copy ages. See `journal/design/peer-reads.md`.
-const COPY_AGE_FACTOR: i64 = 32;
+const COPY_AGE_FACTOR: i64 = 128;
 /// Multiplies every bonus while the cache has copies, whose misses make the ticks pass faster.
-const COPY_BONUS_FACTOR: i64 = 4;
+const COPY_BONUS_FACTOR: i64 = 16;
 /// A class is a frequency, plus this for a copy.
 const FIRST_COPY_CLASS: usize = FREQUENCY_COUNT;
 const CLASS_COUNT: usize = 2 * FREQUENCY_COUNT;

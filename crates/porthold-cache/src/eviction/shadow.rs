@@ -55,3 +55,35 @@ impl ShadowCache {
         false
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// As on one of eight replicas, whose own pages take 90% of its cache and are slowly replaced.
+    #[test]
+    fn copies_do_not_displace_owned_pages_that_nearly_fill_the_cache() {
+        const CAPACITY: usize = 4096;
+        const OWNED_COUNT: u64 = CAPACITY as u64 * 9 / 10;
+        const FIRST_COPY: u64 = 1 << 40;
+        const DRIFT_INTERVAL: u64 = 400;
+        const READ_COUNT: u64 = 200_000;
+        let mut cache = ShadowCache::new(CAPACITY, 0);
+        cache.policy.copy_filter = Some(Arc::new(|page| page.0 >= FIRST_COPY));
+        let mut random = StdRng::seed_from_u64(1);
+        let mut miss_count = 0;
+        for index in 0..2 * READ_COUNT {
+            cache.read_page(PageId(FIRST_COPY + random.random_range(0..7 * OWNED_COUNT)));
+            let page = PageId(index / DRIFT_INTERVAL + random.random_range(0..OWNED_COUNT));
+            let is_hit = cache.read_page(page);
+            miss_count += u64::from(!is_hit && index >= READ_COUNT);
+        }
+        let new_page_count = READ_COUNT / DRIFT_INTERVAL;
+        assert!(miss_count < new_page_count * 3 / 2, "miss_count={miss_count}");
+    }
+}
