@@ -35,6 +35,8 @@ const TIME_SLICE: Duration = Duration::from_micros(200);
 /// How often the loop goes to the end of the run queue before a time slice. A message from the log
 /// passes through several tasks, and would otherwise wait for the slice after the first of them.
 const RUN_QUEUE_PASSES: u32 = 8;
+/// After a shorter slice one pass is enough. Such a slice delays no message, and costs less than the passes.
+const SHORT_SLICE_TIME: Duration = Duration::from_micros(30);
 /// A turn with more input receives the rest by itself. A multiple of 4 KiB would put the start of
 /// every buffer in one set of the CPU cache.
 const MAX_BATCHED_INPUT_BYTES: usize = (8 << 10) + 320;
@@ -195,12 +197,13 @@ pub(crate) async fn run_event_loop(
     balance_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut delivery_timer = interval(DELIVERY_CHECK_INTERVAL);
     delivery_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut is_stopping, mut pass_count) = (false, 0);
+    let mut is_stopping = false;
+    let mut remaining_pass_count = 0;
     let mut packer = Packer::new(port, loop_index, Instant::now());
     let mut was_packed = false;
     std::future::poll_fn(|context| {
-        pass_count = (pass_count + 1) % (RUN_QUEUE_PASSES + 1);
-        if pass_count > 0 {
+        if remaining_pass_count > 0 {
+            remaining_pass_count -= 1;
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -238,7 +241,8 @@ pub(crate) async fn run_event_loop(
             event_loop.retry_blocked_input();
         }
         event_loop.close_revoked_connections();
-        event_loop.run_time_slice(context);
+        let slice_time = event_loop.run_time_slice(context);
+        remaining_pass_count = if slice_time < SHORT_SLICE_TIME { 1 } else { RUN_QUEUE_PASSES };
         if is_stopping {
             if event_loop.connections.iter().all(|(_, open)| open.has_delivered_replies()) {
                 return Poll::Ready(());
@@ -251,10 +255,12 @@ pub(crate) async fn run_event_loop(
 }
 
 impl<'a> EventLoop<'a> {
-    /// Serves connections until the round or the time slice ends, and arranges the next wake-up.
-    fn run_time_slice(&mut self, context: &mut Context<'_>) {
-        let mut now = Instant::now();
-        let end = now + TIME_SLICE;
+    /// Serves connections until the round or the time slice ends, and arranges the next wake-up. Returns
+    /// the time that it took.
+    fn run_time_slice(&mut self, context: &mut Context<'_>) -> Duration {
+        let start = Instant::now();
+        let end = start + TIME_SLICE;
+        let mut now = start;
         self.ready.lock().sleeper = None;
         if self.round.is_empty() {
             self.round_timer.start_round(now);
@@ -278,6 +284,7 @@ impl<'a> EventLoop<'a> {
             // Unlike waking itself, this lets the runtime poll its sockets and timers first.
             let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
         }
+        now - start
     }
 
     /// Schedules the connections that were woken or have socket events. Those of one incoming CPU
