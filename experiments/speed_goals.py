@@ -4,6 +4,7 @@ Usage: speed_goals.py PORTHOLD CASE[,KEY=VALUE...]...
 
 The scenario files are always this checkout's, so two builds get the same load and, on 32 cores, the same cores.
 `failed` and `commits_failed` include the warm-up. `intervals` has the query p99 from each fault or change of rate.
+With REPORT_DIRECTORY set, each case's full report is kept there, as CASE.json.
 """
 
 import json
@@ -70,7 +71,7 @@ def run_case(porthold: str, case: str) -> str:
     if name in TRACE_COMMANDS and not scenario.with_suffix(".csv").exists():
         subprocess.run(["sh", *TRACE_COMMANDS[name]], cwd=EXAMPLES, check=True)
     with tempfile.TemporaryDirectory() as directory:
-        report_path = Path(directory) / "report.json"
+        report_path = Path(os.environ.get("REPORT_DIRECTORY", directory)) / f"{case}.json"
         command = [porthold, "bench", str(scenario), "--json", str(report_path)]
         command += [f"--set={setting}" for setting in settings + overrides]
         # The load threads of 0.5.0 stall on backtraces.
