@@ -7,6 +7,18 @@ targets, the loss of the primary and 200 replicas are still missed, and **every 
 attempt first carried both rates. The first two did not and blamed the network, wrongly: the causes were whole-page fetches on
 the primary, the log's fan-out, and appends that moved in convoys. No checked run of any attempt had a wrong answer. Each figure is from one run.
 
+## Release 0.6.0
+
+### The question
+
+On one machine, `mass-restart` gives each of forty replicas 400 queries/s and a third of a core, and a peer read costs no round trip. Since [0.5.0](#forty-replicas), page sets have left
+the log's workers, a failed log read is repeated, and peer reads have changed. With those changes:
+
+1. Do forty replicas at 10,000 queries/s each restart cold with no failure, through the client library, beside 30,000 commits/s and with the page service 2 GiB behind?
+2. Do peer reads pay across a real network, in failures, latency, fetches or CPU time?
+
+That load needs over 300 cores. The layout is 0.5.0's, so that the runs compare.
+
 ## Release 0.5.0
 
 ### The questions
