@@ -68,7 +68,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [affinity](design/affinity.md): The owner function, and queries that go to their pages' owners.
 - [peer-reads](design/peer-reads.md): A miss asks the page's owner, and owned pages outlive local copies.
 - [peer-hedging](design/peer-hedging.md): When a miss stops waiting for its owner, under overload, starvation and partitions.
-- [peer-read-costs](design/peer-read-costs.md): Where the time of a step that misses goes, and why its packets cannot be shared.
+- [peer-read-costs](design/peer-read-costs.md): Where the time of a step that misses goes, why its packets cannot be shared, and why replicas and clients poll.
 - [cold-fleet-start](design/cold-fleet-start.md): A fleet that starts cold asks no owner for two seconds.
 - [ssd-tier](design/ssd-tier.md): Pages on a local SSD, whose records are spilled beside them, and which survive a reboot.
 - [handover](design/handover.md): The replicas' membership, and replacing them without cooling the fleet's cache.

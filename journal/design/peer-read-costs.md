@@ -88,3 +88,72 @@ That removes the sleeps and the wake-ups that senders pay for, and uses the rest
 **A part of the gain is the benchmark's.** A polling thread delivers the injected delay on time, which is 0.6 to 0.9 ms of the median's 2.3 to 4.1. It is on (bd59fd19), since it takes only idle cores. It is off under a CPU quota, where it would spend time that is not idle. That cost was not measured.
 
 The goal of 10 ms is still missed. A step now takes 0.52 ms, so twelve take 6.3, and at the lower rates 3 to 6% of the queries also make a fetch of up to 5 ms, because the working set drifts.
+
+## One poller for each thread, and one worker for each replica
+
+These runs were on a 32-vCPU Intel Xeon that ran nothing else, with LTO and at most 0.01 cores stolen. Each is a single run. Variants that share a table rotated every 3 s within one run
+([the patch](../../experiments/prototypes/peer-polling-knobs.diff)), so a cell has the p99 of each of two to five seconds.
+
+### Where the time went (c2db3aff)
+
+| Scenario | Query p50; p99, ms | Limit of the p99 | Replicas' threads: running; waiting for a CPU | Where | Why the last were last |
+|---|---|---|---|---|---|
+| `scattered-steps`, 16 workers | 3.7; 9.2 | 7 ms | 15.0; 0.9 cores | Sending 11%, receiving 4%. Most of the rest polls: each of 14 connections polled for itself | Twelve steps. In the seconds without `perf`, p99 was mostly 7.3 to 8.3 |
+| `scattered-reports`, 24 workers | 7.4; 25.8 | 7 ms | 17.4; 4.5 cores, and 83,000 sleeps a second | The same, but a slow yield kept stopping a whole process from polling | Waits for a CPU: the load threads were 1.5 ms late at p99 |
+
+With no polling, a step costs a replica about 70 us, with replay and the reports. With it, about 45 us is work. **A third of that cost is sleeping, waking and the injected delay's timer,** and the rest is flat:
+system calls are a third of it, and no function of ours has 2%.
+
+### Options
+
+`scattered-reports`, with one task that polls for all of a worker's connections:
+
+| Workers a replica | Variant | p50, ms | p99, ms | Replicas: running; waiting, cores |
+|---|---|---|---|---|
+| 2 | No polling | 8.8 to 10.9 | 31, 22 | 13.1; 5.8 |
+| 2 | No polling, time slices of 100 us | 10.0 to 11.9 | 35, 27 | 12.8; 6.2 |
+| 2 | Polling with the write lock's penalty | 6.0 | 18, 23 | 17.1; 4.5 |
+| 2 | Polling with no penalty | 4.6 | 14, 14 | 18.9; 5.0 |
+| 2 | The same, time slices of 100 us | 5.2 to 5.9 | 18, 16 | 19.0; 4.9 |
+| 1 | No polling | 6.8 to 8.4 | 28, 41, 18, 28 | 10.7; 0.3 |
+| 1 | Polling | 3.9 to 4.0 | 10.2, 9.6, 11.1, 10.3 | At most 12; 0.2 |
+
+Another run, with one polling worker. The first two seconds of its first two rows still had the warm-up's fetches:
+
+| Variant | p50, ms | p99, ms | Load threads, cores |
+|---|---|---|---|
+| As above | 3.7 to 4.7 | 15.3, 18.9, 14.0, 9.5 | 3.1 |
+| The client library polls too | 3.0 to 3.7 | 9.5, 13.2, 7.7, 8.0 | 3.9 |
+| No pass through the run queue before a time slice | 3.5 to 4.2 | 11.8, 10.0, 8.3, 22.4 | 3.1 |
+| The worker never yields | 3.9 to 4.1 | 9.9, 10.9, 10.8, 10.9 | Not sampled |
+
+Whole runs, with both kinds of polling:
+
+| Workload | p99 with one worker, ms | With two |
+|---|---|---|
+| `scattered-reports` | 9.7 | 13.6 |
+| Its steps and reports at 17,000 queries/s on ten replicas, less skewed | 18.6; 15.4 with `perf` | 16.6 |
+| `scattered-steps` on ten replicas, over 115,000 pages | 5.7 | 9.1 |
+
+- **Polling stays,** since it halves the latency for 1.3 more cores of twelve. It is now one task, which yields only in an iteration with no work, and whose penalty is its thread's own and a fifth as large.
+  It also releases delayed frames without a timer. That part of the gain is the benchmark's: a real network costs no timer.
+- **Replicas that share a host divide half of its CPUs,** with peer reads too. With 20 or more polling threads they switched 160,000 to 470,000 times a second, so two often shared a vCPU, and every other role waited for over half as long as it ran.
+  This changes nothing for a replica with a machine or cores of its own. It halves the capacity of each of 9 to 12 replicas on 32 shared CPUs.
+- **The client library polls** while several replicas answer over 10,000 reads a second. It takes about 0.6 ms off the median, and uses the rest of the thread's core: 216 us a query instead of 156, and 480 instead of 284 in `replacement`.
+  On loopback it also saves the replica the wake-up, which a real network would not charge to it.
+- **One pass through the run queue after a short time slice.** Its gain by itself is within the noise.
+- [Copies age faster](peer-reads.md#eviction).
+
+**A wrong guess.** I expected short time slices to help most, since threads waited for a CPU while vCPUs were idle. They made every variant worse.
+
+### What stands in the way
+
+One worker of `scattered-reports` works for about 60% of the time, and at 75% the p99 is 15 ms or more. In about one second of fifteen, one replica is saturated for about 250 ms, with no slow yield, and that second's p99 is 17 to 33 ms.
+Whether reports or the host cause that was not found. Two ideas were not built for lack of time:
+
+| Idea | Expected gain |
+|---|---|
+| A copy's first miss asks only for the bytes that the read needs, and caches nothing | About a fifth of a step's work by the profile, and nearly all of 1.3 GB/s between replicas. It changes a message |
+| Peer connections follow [packing](packing.md), so that a second worker polls only once the first is full | One worker's latency with two workers' capacity |
+
+io_uring was not tried. It would save only the entry to the kernel, and most of a send's 5 us is TCP.

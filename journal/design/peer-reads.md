@@ -91,6 +91,18 @@ Multiplying every bonus by 4 while the cache has copies fixed that. Runs of half
 | 16, 4 (2 for most copies), 1/16 | 2.35 / 85 | 0.31 / 87 | 2.50 / 87 | 0.20 / 14 | 0 / 0 |
 | 8, 4 (1 for most copies), 1/8 | 2.67 / 85 | 0.36 / 86 | 2.66 / 87 | 0.47 / 13 | 0 / 0 |
 
+**A fleet that is 90% full.** After the lost zone of `replacement`, eight replicas fetched up to 1,490 pages a second for over ten seconds, where 200 are new. Copies arrive as fast as owned pages are read, so at a factor of 32
+an owned page lasted about 6 s without a read, and 2% of its reads come later than that. The factors are now 128 and 16. The same simulation with 15,360 pages, reads 1 to 2.2 million:
+
+| Age factor, bonus factor | 7.2 caches, drift | Six caches, 20% reports | 60% reports | Zipf 0.7, 20% reports | Zipf 1.1, 150 caches | Half a cache, fast drift |
+|---|---|---|---|---|---|---|
+| 32, 4 | 0.47 / 86 | 0.52 / 87 | 16.6 / 87 | 4.01 / 65 | 13.0 / 28 | 2.0 / 14 |
+| 32, 4, and a copy may go after one tick instead of four | 0.44 / 86 | 0.50 / 87 | 16.3 / 87 | 3.83 / 65 | 13.0 / 28 | 2.0 / 14 |
+| The same, with 256 for a copy that was read once | 0.30 / 86 | 0.46 / 87 | 15.9 / 87 | 3.76 / 65 | 12.9 / 29 | 2.0 / 21 |
+| **128, 16** | 0.29 / 86 | 0.31 / 87 | 14.6 / 87 | 2.74 / 75 | 13.0 / 28 | 2.0 / 14 |
+
+In the first column 0.29 is the new pages alone. The cost is in the fourth: ten more peer reads for 1.3 fewer fetches.
+
 The primary asks no peer. When it did, its reads loaded a candidate's cache as a side effect, and its commits would have filled the owners with pages that no query reads.
 
 ## Measurements

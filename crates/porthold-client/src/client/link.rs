@@ -238,7 +238,8 @@ impl<'a> Link<'a> {
             if let Some(poller) = &self.shared.reply_poller
                 && self.responses.iter().any(|it| matches!(it.1, Response::Pages(_)))
             {
-                poller.record_replies(self.index, now.into_std());
+                // The poller uses the real clock, and an application's tests may have paused Tokio's.
+                poller.record_replies(self.index, std::time::Instant::now());
             }
             self.deliver_responses();
             // The next turn reads on. The callers run before it, and add their next steps to its batch.
