@@ -48,7 +48,7 @@ the log's workers ran at 100% for longer, and the sets arrived in the seconds th
 |---|---|
 | Through the relays | It moves the sending to the replicas, whose cores are scarcer, and a parent starts when its children do |
 | A block of the set with each log read | 6,000 blocks cover the database, so uniform misses load the same bytes within seconds, on the workers |
-| Searching the merged set before the runs' filters | Half of these reads are of changed pages, and the filters are 4% of a worker. No read of an unchanged page uses the disk or a blocking thread already |
+| Searching the merged set before the runs' filters | Half of these reads are of changed pages, and the filters are 4% of a worker. Under 0.1% of the reads in a restart used a blocking thread |
 
 **The merge runs in time slices.** Two merges and the starting processes filled the three cores that the log's disk writers share, for 0.6 s. With slices, the first
 restart through `resp` had 2,257 commits over the limit, against 7,343. Those are single runs, and the later build had other changes.
@@ -87,11 +87,27 @@ page by page, under the cache's lock. As one set it has 42.5 MB. With its direct
 A node gets one set for up to 2^27 pages of runs, or fewer in a database whose pages take more bits. Any other client keeps the old limit, and never gets a larger
 set from the cache, so the port's charge of 24 MiB still holds. The merge reads all stored sets at once, which by calculation adds up to 170 MB to a log node for its duration.
 
+These sizes are from the program above. The 10 GiB scenario was not run for this entry.
+
 A large set that exceeds the budget is cut at a page number, and every higher page counts as changed. So the share of misses that read the log grows smoothly with the lag.
+
+## Result
+
+`porthold bench mass-restart --set interface=client --set load_threads=2` at e7eefdd3, with LTO and with `perf` running. **It is one run,** and that build also has cheaper
+replay and other changes, so it is no measure of these alone.
+
+| Part | Measured |
+|---|---|
+| Failed log reads | 0 of 103,000 in the first 2 s |
+| Failed queries | 13 after the restart, 11 of them on one replica, and 16 in the warm-up |
+| Commits | None failed, and p99 was 16.5 ms. 2,020 were over the limit in the first 2 s, and 1,324 in the 2 s before the restart |
+| The sets had arrived after | 1.2 to 1.7 s, which is no sooner than before. Reads no longer depend on it |
+| Fetches | 104,000 and 99,000 in the first two seconds, against the injected 100,000 |
+| Query p99 from 5 s on | 12 ms |
 
 ## What remains
 
-- Fetches. The primary takes 46,000 of the page service's 100,000 a second, and cold replicas fetch each page twice.
+- Fetches. The primary takes 46,000 of the page service's 100,000 a second, and cold replicas fetch each page 1.3 to 2 times.
 - This VM's disk. In seconds far from any restart, commit p99 was 10 to 268 ms with the log on the disk in one run, and mostly 7 to 9 ms on tmpfs.
 - After one restart of four, the leader was slow for 0.6 s, with appends of 5 to 52 ms while its syncs took 0.4 ms. The cause was not found.
 
