@@ -17,7 +17,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::error::PathContext;
-use crate::files::{is_device_error, write_file};
+use crate::files::{Durability, is_device_error, write_file_with};
 use crate::retry::POLL_INTERVAL;
 use crate::{Cluster, Error, NodeReport, Result};
 
@@ -34,13 +34,18 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct VersionRecord {
     path: PathBuf,
     database: DatabaseId,
+    durability: Durability,
     /// The version in the file, if it is intact. It is locked during a write.
     stored_version: Mutex<Option<u32>>,
 }
 
 impl VersionRecord {
     /// Reads the record in the node directory `directory`, and raises the process's cluster version to it.
-    pub(crate) fn load(directory: &Path, database: DatabaseId) -> Result<Self> {
+    pub(crate) fn load(
+        directory: &Path,
+        database: DatabaseId,
+        durability: Durability,
+    ) -> Result<Self> {
         let path = directory.join(VERSION_FILE);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_device_error(&error) => {
@@ -62,10 +67,10 @@ impl VersionRecord {
             })?;
             raise_cluster_version(version);
         }
-        Ok(Self { path, database, stored_version: version.into() })
+        Ok(Self { path, database, durability, stored_version: version.into() })
     }
 
-    /// Makes `version` durable, and then the process's cluster version, unless that is higher. It blocks.
+    /// Records `version`, durably on a service, and then makes it the process's cluster version, unless that is higher. It blocks.
     ///
     /// # Errors
     ///
@@ -76,7 +81,7 @@ impl VersionRecord {
         let version = version.max(get_cluster_version());
         if *stored_version != Some(version) {
             let bytes = VERSION_FORMAT.encode_file(self.database, &version.to_le_bytes());
-            write_file(&self.path, &bytes, true)?;
+            write_file_with(&self.path, &bytes, true, self.durability)?;
             *stored_version = Some(version);
             raise_cluster_version(version);
             tracing::info!(version, "recorded the cluster version");

@@ -16,8 +16,8 @@ use porthold_server::TEMPORARY_FILE_NAME;
 use crate::cluster_version::{VERSION_FILE, VersionRecord};
 use crate::error::PathContext;
 use crate::files::{
-    create_directory, is_device_error, list_entries, remove_directory, remove_file,
-    remove_shared_memory, sync_parent, sync_tree, try_lock_directory, write_file,
+    Durability, create_directory, is_device_error, list_entries, remove_directory, remove_file,
+    remove_shared_memory, sync_parent, sync_tree, try_lock_directory, write_file, write_file_with,
 };
 use crate::layout::locate_shared_memory;
 use crate::parameters::{
@@ -62,6 +62,7 @@ pub struct DataDirectory {
     has_identity: bool,
     /// Whether this is a service that starts on an empty disk of an existing database.
     needs_rebuild: bool,
+    durability: Durability,
     version_record: Arc<VersionRecord>,
     /// The lowest cluster version to start with.
     initial_version: u32,
@@ -92,7 +93,14 @@ impl DataDirectory {
                 target.display()
             )));
         }
-        create_directory(path)?;
+        // A compute can lose its files, and a sync would delay its start and the other users of its disk.
+        let durability = if node.role.is_compute() {
+            fs::create_dir_all(path).describe("create", path)?;
+            Durability::Unsynced
+        } else {
+            create_directory(path)?;
+            Durability::Synced
+        };
         let (lock, owner) = (lock_directory(path)?, read_owner(path)?);
         if let Some((actual_database, actual_name)) = &owner {
             if *actual_database != database {
@@ -123,13 +131,14 @@ impl DataDirectory {
         // A new database has no earlier release to return to. The other roles follow its log nodes.
         let is_new_log = create && node.role == Role::Log;
         Ok(Self {
-            version_record: VersionRecord::load(&path, database)?.into(),
+            version_record: VersionRecord::load(&path, database, durability)?.into(),
             initial_version: if is_new_log { PROTOCOL_VERSIONS.max } else { PROTOCOL_VERSIONS.min },
             path,
             shared_memory_path,
             identity,
             has_identity: owner.is_some(),
             needs_rebuild,
+            durability,
             _lock: lock,
         })
     }
@@ -182,6 +191,7 @@ impl DataDirectory {
     ) -> Result<impl Future<Output = Result<()>> + use<>> {
         let (path, mut config, credentials) =
             (self.path.clone(), config.clone(), credentials.clone());
+        let durability = self.durability;
         // A log node cannot confirm its own file.
         config.nodes.retain(|other| other.name != node.name);
         let is_source =
@@ -191,7 +201,7 @@ impl DataDirectory {
             && (is_source
                 || check_running_parameters(&config, &credentials, PARAMETERS_TIMEOUT).await?)
         {
-            store_parameters(&path, &config);
+            store_parameters(&path, &config, durability);
             is_done = true;
         }
         Ok(async move {
@@ -199,7 +209,7 @@ impl DataDirectory {
                 while !check_running_parameters(&config, &credentials, PARAMETERS_TIMEOUT).await? {
                     tokio::time::sleep(PARAMETERS_RETRY_DELAY).await;
                 }
-                store_parameters(&path, &config);
+                store_parameters(&path, &config, durability);
             }
             Ok(())
         })
@@ -232,13 +242,19 @@ impl DataDirectory {
             tracing::warn!(%error, %path, "cannot close the directory to other users");
         }
         if !self.has_identity {
-            write_file(&self.path.join(IDENTITY_FILE), &self.identity, true)?;
+            let path = self.path.join(IDENTITY_FILE);
+            write_file_with(&path, &self.identity, true, self.durability)?;
         }
         // A node must start on a full disk, since only it can free the space.
         if let Err(error) = self.version_record.raise_version(self.initial_version) {
             tracing::warn!(%error, "cannot record the cluster version until the next start");
         }
-        sync_node_directory(&self.path)?;
+        match self.durability {
+            Durability::Synced => sync_node_directory(&self.path)?,
+            // A start refuses role files without an identity file, but accepts a damaged one.
+            Durability::Unsynced if !self.has_identity => sync_parent(&role_directory)?,
+            Durability::Unsynced => {}
+        }
         Ok(role_directory)
     }
 

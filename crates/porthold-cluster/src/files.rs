@@ -96,18 +96,42 @@ pub(crate) fn is_device_error(error: &std::io::Error) -> bool {
     rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
 }
 
+/// Whether a write must survive a loss of power.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Durability {
+    Synced,
+    /// After a loss of power the file may be old, damaged or missing.
+    Unsynced,
+}
+
 /// Writes a private file atomically and durably.
 ///
 /// # Errors
 ///
 /// [`Error::Failed`](crate::Error::Failed) if a write fails, or if `path` exists and not `may_replace`.
 pub fn write_file(path: &Path, bytes: &[u8], may_replace: bool) -> Result<()> {
+    write_file_with(path, bytes, may_replace, Durability::Synced)
+}
+
+/// As [`write_file`], with the given `durability`.
+pub(crate) fn write_file_with(
+    path: &Path,
+    bytes: &[u8],
+    may_replace: bool,
+    durability: Durability,
+) -> Result<()> {
     let mut file =
         tempfile::NamedTempFile::new_in(path.with_file_name(".")).describe("create", path)?;
-    file.write_all(bytes).and_then(|()| file.as_file().sync_all()).describe("write", path)?;
+    file.write_all(bytes).describe("write", path)?;
+    if durability == Durability::Synced {
+        file.as_file().sync_all().describe("write", path)?;
+    }
     if may_replace { file.persist(path) } else { file.persist_noclobber(path) }
         .describe("create", path)?;
-    sync_parent(path)
+    match durability {
+        Durability::Synced => sync_parent(path),
+        Durability::Unsynced => Ok(()),
+    }
 }
 
 /// Takes the exclusive lock of `directory`, which lasts until the file is closed. Returns `None`

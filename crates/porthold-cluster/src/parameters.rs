@@ -12,7 +12,7 @@ use porthold_net::Credentials;
 
 use crate::Result;
 use crate::error::PathContext;
-use crate::files::write_file;
+use crate::files::{Durability, write_file_with};
 
 /// The body is the text of [`ClusterConfig::format_parameters`].
 const PARAMETERS_FORMAT: FileFormat = FileFormat { magic: *b"PHLDPARM", version: 1 };
@@ -35,10 +35,11 @@ pub(crate) fn check_stored_parameters(directory: &Path, config: &ClusterConfig) 
 }
 
 /// Only logs a failure: a node must start on a full disk, since only it can free the space.
-pub(crate) fn store_parameters(directory: &Path, config: &ClusterConfig) {
+pub(crate) fn store_parameters(directory: &Path, config: &ClusterConfig, durability: Durability) {
     let bytes =
         PARAMETERS_FORMAT.encode_file(config.database, config.format_parameters().as_bytes());
-    if let Err(error) = write_file(&directory.join(PARAMETERS_FILE), &bytes, true) {
+    if let Err(error) = write_file_with(&directory.join(PARAMETERS_FILE), &bytes, true, durability)
+    {
         tracing::warn!(%error, "cannot record the database's parameters until the next start");
     }
 }
