@@ -7,7 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::queue::Queue;
+use crate::queue::{Queue, compute_key};
 use crate::router::{Attempt, Route, Router};
 use crate::{DeadlineKey, DeadlineSet, EndpointSet, ErrorClass, Liveness, Request, RequestOptions};
 
@@ -358,7 +358,8 @@ impl<R: Request> Dispatcher<R> {
             let interval = if age < hedge_delay { hedge_delay - age } else { age };
             self.schedule_check(index, now + interval.min(MAX_CHECK_INTERVAL));
         } else if self.has_queue(priority) || !self.try_send(index, now) {
-            self.queues[priority as usize].ids.insert(self.entries[index].id);
+            let Entry { id, route, .. } = &self.entries[index];
+            self.queues[priority as usize].ids.insert(compute_key(*id, route));
             self.schedule_check(index, now + 10 * MAX_CHECK_INTERVAL);
         }
     }
@@ -366,12 +367,12 @@ impl<R: Request> Dispatcher<R> {
     /// Sends queued requests while there are slots. A priority waits for every higher one.
     fn send_queued(&mut self, now: Instant) {
         for priority in 0..self.queues.len() {
-            while let Some(&id) = self.queues[priority].ids.first() {
+            while let Some(&(_, id)) = self.queues[priority].ids.first() {
                 if !self.try_send(id as usize % MAX_REQUESTS, now) {
                     return;
-                } else if self.find_unfinished(id).is_some() {
+                } else if let Some(index) = self.find_unfinished(id) {
                     self.queues[priority].record_departure(now);
-                    self.queues[priority].remove_id(id);
+                    self.queues[priority].remove_request(id, &self.entries[index].route);
                 }
             }
         }
@@ -444,7 +445,7 @@ impl<R: Request> Dispatcher<R> {
     fn finish_entry(&mut self, index: usize, result: Result<R::Reply>) {
         self.cancel_check(index);
         let entry = &mut self.entries[index];
-        self.queues[entry.route.options.priority as usize].remove_id(entry.id);
+        self.queues[entry.route.options.priority as usize].remove_request(entry.id, &entry.route);
         let request = entry.request.take().expect("the entry is unfinished");
         self.remove_if_unused(index);
         self.counters.timeouts_total += u64::from(matches!(result, Err(Error::Timeout { .. })));

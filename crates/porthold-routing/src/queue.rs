@@ -5,15 +5,28 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::router::Route;
+
 /// Replies come in bursts, so a rate over a shorter time means nothing.
 const MIN_MEASURED_TIME: Duration = Duration::from_millis(100);
 /// At this, the measurement so far loses half of its weight.
 const MAX_MEASURED_TIME: Duration = Duration::from_millis(500);
 
+/// A request with more time than this is ordered as if it had this much, which bounds how long it is overtaken.
+const MAX_ORDERED_TIME: Duration = Duration::from_secs(1);
+
+/// The time by which a request is ordered, and its id. An older request has a lower id.
+pub(crate) type QueueKey = (Instant, u64);
+
+/// Returns the key of a request. The earliest deadline goes first, so that a query's later steps do not
+/// each wait for the whole queue again. See `journal/design/restart-cpu.md`.
+pub(crate) fn compute_key(id: u64, route: &Route) -> QueueKey {
+    (route.options.deadline.min(route.submitted_at + MAX_ORDERED_TIME), id)
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Queue {
-    /// An older request has a lower id.
-    pub ids: BTreeSet<u64>,
+    pub ids: BTreeSet<QueueKey>,
     /// The departures since the queue was last empty, the time between them, and the latest.
     departure_count: f64,
     measured_time: Duration,
@@ -36,8 +49,8 @@ impl Queue {
     }
 
     #[inline]
-    pub fn remove_id(&mut self, id: u64) {
-        if !self.ids.is_empty() && self.ids.remove(&id) && self.ids.is_empty() {
+    pub fn remove_request(&mut self, id: u64, route: &Route) {
+        if !self.ids.is_empty() && self.ids.remove(&compute_key(id, route)) && self.ids.is_empty() {
             *self = Self::default();
         }
     }
