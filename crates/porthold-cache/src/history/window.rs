@@ -251,10 +251,10 @@ impl WindowIndex {
         &mut self.buckets
     }
 
-    /// Commits as much memory as the log tail, which is twice as large, has used. So all of it is
-    /// committed before the first record leaves the tail.
+    /// Commits as much memory as the log tail, which is about twice as large, has used beyond half of the
+    /// index's size. So a start commits none, and all of it is committed before a record leaves the tail.
     pub(crate) fn commit_ahead(&mut self, tail_bytes: usize) {
-        self.buckets.commit_ahead(tail_bytes);
+        self.buckets.commit_ahead(tail_bytes.saturating_sub(self.buckets.count_bytes() / 2));
     }
 
     pub(super) fn get_addresses(&self) -> BucketAddresses {

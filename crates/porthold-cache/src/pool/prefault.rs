@@ -14,7 +14,8 @@ use crate::memory::HUGE_PAGE_BYTES;
 
 /// This much is usable at once. A cache no larger uses base pages and no threads.
 const INITIAL_BYTES: usize = 32 << 20;
-/// Memory is committed ahead by as much as is in use, up to this.
+/// Memory is committed ahead by as much as is in use, within these bounds.
+const MIN_LEAD_BYTES: usize = 16 << 20;
 const MAX_LEAD_BYTES: usize = 1 << 30;
 const THREAD_COUNT: usize = 2;
 
@@ -51,7 +52,7 @@ impl Prefaulter {
         let lead_bytes = if self.commits_all {
             limit_bytes
         } else {
-            used_bytes.clamp(2 * INITIAL_BYTES, MAX_LEAD_BYTES)
+            used_bytes.clamp(MIN_LEAD_BYTES, MAX_LEAD_BYTES)
         };
         let target = if limit_bytes > INITIAL_BYTES {
             (used_bytes + lead_bytes).min(limit_bytes) / HUGE_PAGE_BYTES
