@@ -33,7 +33,6 @@ TIMELINE_COUNTERS = {
     "bad": "peer_failing_bypasses_total",
     "bk": "peer_backlogged_bypasses_total",
     "far": "peer_distant_bypasses_total",
-    "cold": "peer_cold_start_bypasses_total",
     "pf": "cache_prefetch_loads_total",
     "pw": "cache_prewarm_loads_total",
     "ra": "cache_readahead_loads_total",

@@ -165,6 +165,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [other-workloads](design/other-workloads.md): Five other workloads, and the loss of a node.
 - [mass-restart](design/mass-restart.md): Forty cold replicas on one machine.
 - [restart-outage](design/restart-outage.md): Shortening the outage of a mass restart.
+- [restart-cpu](design/restart-cpu.md): A mass restart that is short of both CPU time and fetches.
 - [separate-machines](design/separate-machines.md): Twelve replicas in three zones, and forty and 200, on separate machines.
 - [where-time-goes](design/where-time-goes.md): The main job on 76 machines and on one, beside the limits of the hardware.
 - [overload-matrix](design/overload-matrix.md): Making every cell of the overload matrix hold.

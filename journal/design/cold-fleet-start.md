@@ -1,5 +1,7 @@
 # A fleet that starts cold asks no owner
 
+The fixed bypass chosen here was later replaced: see [restart-cpu](restart-cpu.md).
+
 ## The problem
 
 With peer reads, `mass-restart` failed 22,400 queries against 12,200 without, and twice another 42,000 in its warm-up. Peer reads are on by default, so they must not lose.

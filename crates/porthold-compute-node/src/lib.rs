@@ -24,6 +24,7 @@ mod commit_backlog;
 mod confirmation;
 mod connection;
 mod control;
+mod cpu_wait;
 mod event_loop;
 mod fuzz;
 mod handshake;

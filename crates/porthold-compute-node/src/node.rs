@@ -19,6 +19,7 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::acceptor::bind_unix_socket;
 use crate::control::ControlCommand;
+use crate::cpu_wait::watch_cpu_wait;
 use crate::health::{HealthMonitor, announce_health};
 use crate::local_readers::ReaderSocket;
 use crate::peers::handover::Handover;
@@ -146,6 +147,7 @@ pub async fn start_node_with(
     tasks.spawn(health.clone().watch_pages(log.clone()));
     tasks.spawn(membership.clone().run());
     tasks.spawn(announce_health(health.clone(), compute.clone(), membership.clone()));
+    tasks.spawn(watch_cpu_wait(compute.cache().clone(), cluster.page_count));
     let mut handover = None;
     if cluster.settings.peer_reads {
         let cache = compute.cache().clone();

@@ -31,6 +31,10 @@ impl RelayNetwork for AdminPorts {
                 .map(create_link)
         })
     }
+
+    fn is_cpu_contended(&self) -> bool {
+        crate::cpu_wait::is_cpu_contended()
+    }
 }
 
 fn create_link(mut connection: FramedConnection) -> Link {

@@ -183,8 +183,8 @@ impl CopySource for PeerSource {
         let context = &self.client.context;
         let counter = match self.find_link(page).map(|link| link.get_availability()) {
             None => return false,
-            Some(_) if self.target == Target::Owner && context.network.is_cold_start() => {
-                Counter::ColdStartBypasses
+            Some(_) if self.target == Target::Owner && context.network.prefers_fetches() => {
+                Counter::BackloggedBypasses
             }
             Some(Availability::AllPages) => return true,
             Some(Availability::SampledPages) => return is_sampled(page),

@@ -60,8 +60,6 @@ porthold_core::define_counters! {
     BackloggedBypasses => "peer_backlogged_bypasses_total",
     /// Misses that bypassed an owner that was no nearer than the page service.
     DistantBypasses => "peer_distant_bypasses_total",
-    /// Misses that bypassed an owner because most replicas had just started cold.
-    ColdStartBypasses => "peer_cold_start_bypasses_total",
 }
 
 impl LinkContext {

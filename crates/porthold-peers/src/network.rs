@@ -23,9 +23,9 @@ pub trait PeerNetwork: Send + Sync + 'static {
         true
     }
 
-    /// Returns whether this compute and most owners have just started with empty caches. An owner would then
-    /// add its own start-up backlog to each fetch, so none is asked. It must not block.
-    fn is_cold_start(&self) -> bool {
+    /// Returns whether this compute is shorter of CPU time than of fetches. A peer read takes more CPU time
+    /// than a fetch, so no owner is then asked. It must not block.
+    fn prefers_fetches(&self) -> bool {
         false
     }
 

@@ -10,6 +10,9 @@ use tokio::sync::Notify;
 
 /// About 1.5 s of the log at 30,000 commits a second. A child that is further behind reads the log.
 const CAPACITY_BYTES: usize = 16 << 20;
+/// The same for a relay without children. A new child starts at the log's end, and a shorter buffer reuses its
+/// memory sooner.
+const CHILDLESS_CAPACITY_BYTES: usize = 3 << 20;
 /// Bounds the overhead of small batches.
 const MAX_BATCH_COUNT: usize = 4096;
 
@@ -38,7 +41,8 @@ impl RecordBuffer {
     }
 
     /// Adds `batch`, in place of all others if it does not continue them.
-    pub fn append_batch(&self, batch: LogBatch) {
+    pub fn append_batch(&self, batch: LogBatch, has_children: bool) {
+        let capacity_bytes = if has_children { CAPACITY_BYTES } else { CHILDLESS_CAPACITY_BYTES };
         let mut guard = self.records.lock();
         let previous = guard.take().filter(|records| records.end_lsn == batch.start_lsn);
         let Records { mut batches, mut size_bytes, .. } = previous.unwrap_or_default();
@@ -47,7 +51,7 @@ impl RecordBuffer {
         batches.push_back(batch);
         // A batch above the capacity stays until that many bytes follow it.
         while batches.len() > MAX_BATCH_COUNT
-            || size_bytes - batches[0].bytes.len() >= CAPACITY_BYTES
+            || size_bytes - batches[0].bytes.len() >= capacity_bytes
         {
             size_bytes -= batches.pop_front().map_or(0, |batch| batch.bytes.len());
         }
@@ -120,7 +124,7 @@ mod tests {
         let (buffer, mut bytes) = (RecordBuffer::default(), Vec::new());
         encode_epoch_after_gap(&mut bytes, Epoch(2), 1000);
         let batch = LogBatch { start_lsn: Lsn(100), bytes: bytes.into() };
-        buffer.append_batch(batch.clone());
+        buffer.append_batch(batch.clone(), true);
         assert_eq!(buffer.read_batch(Lsn(100)).unwrap().bytes, batch.bytes);
         for lsn in [101, 700, 1100].map(Lsn) {
             let expected = Error::TooOld { lsn, horizon: batch.end_lsn() };

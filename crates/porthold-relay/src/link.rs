@@ -24,6 +24,11 @@ pub trait Connection: Send + 'static {
 pub trait RelayNetwork: Send + Sync + 'static {
     /// Connects to the compute `name`. The caller bounds the wait.
     fn connect_relay<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Link>>;
+
+    /// Returns whether this compute often waits for a CPU. It then sends its children fewer, longer messages.
+    fn is_cpu_contended(&self) -> bool {
+        false
+    }
 }
 
 /// One end of a connection between a child and a relay.

@@ -9,7 +9,7 @@ use futures::stream::FuturesOrdered;
 use porthold_core::{DEMAND_DURATION, Error, LogBatch, LogPosition, Lsn, Result};
 use porthold_protocol::relay::{MAX_CHUNK_BYTES, RelayMessage};
 use porthold_routing::run_with_timeout;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Link;
 use crate::link::{create_pacer, describe_unexpected};
@@ -24,6 +24,9 @@ const CHILD_TIMEOUT: Duration = Duration::from_secs(5);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 /// Answers are in order, so this bounds how long a request that the log lost delays later ones.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least time between two messages of records while the relay waits for a CPU, unless a read waits
+/// for them. Each costs both ends a wake-up. See `journal/design/restart-cpu.md`.
+const CONTENDED_INTERVAL: Duration = Duration::from_millis(8);
 
 pub(crate) async fn serve_child(shared: &Shared, mut link: Link) {
     let result = tokio::select! {
@@ -70,10 +73,14 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
     let (mut pacer, mut answers, mut has_backlog) = (create_pacer(), FuturesOrdered::new(), true);
     // The rest of the batch that ends at `position`. Statuses are answered between its chunks.
     let mut unsent = LogBatch { start_lsn: position, bytes: Bytes::new() };
-    let mut demand_expiry = Instant::now();
+    let (mut demand_expiry, mut batch_read_at) = (Instant::now(), Instant::now());
     loop {
         let is_paced = !has_backlog && Instant::now() >= demand_expiry;
         let wait_for_records = async {
+            // It precedes the wait for records, each of which would wake this thread.
+            if is_paced && shared.network.is_cpu_contended() {
+                sleep_until(batch_read_at + CONTENDED_INTERVAL).await;
+            }
             let outcome = shared.buffer.wait_for_records(position).await;
             if is_paced {
                 pacer.tick().await;
@@ -116,7 +123,10 @@ async fn stream_records(shared: &Shared, link: &mut Link, mut position: Lsn) -> 
             outcome = wait_for_records => {
                 outcome?;
                 unsent = shared.buffer.read_batch(position)?;
-                has_backlog = unsent.bytes.len() >= MAX_CHUNK_BYTES / 4;
+                batch_read_at = Instant::now();
+                // A longer interval gives longer batches, which show no backlog.
+                let backlog_divisor = if shared.network.is_cpu_contended() { 2 } else { 4 };
+                has_backlog = unsent.bytes.len() >= MAX_CHUNK_BYTES / backlog_divisor;
                 position = unsent.end_lsn();
             }
         }

@@ -102,6 +102,10 @@ impl Shared {
         }
     }
 
+    pub fn count_children(&self) -> usize {
+        self.max_child_count - self.child_slots.available_permits()
+    }
+
     pub fn collect_metrics(&self, registry: &mut Registry) {
         self.counters.collect_metrics(registry);
         let parent_index = self.parent.lock().as_ref().map(|parent| parent.index);
@@ -109,11 +113,10 @@ impl Shared {
             .and_then(|index| self.tree.parents[index].rsplit_once('-')?.1.parse::<u32>().ok());
         let is_subscribed = self.buffer.get_end_lsn(Lsn(u64::MAX)).is_ok();
         let is_on_fallback = is_subscribed && self.tree.level > 0 && parent_index != Some(0);
-        let child_count = self.max_child_count - self.child_slots.available_permits();
         registry.add_gauge(
             "relay_children",
             "Computes that this one relays the log to.",
-            child_count,
+            self.count_children(),
         );
         registry.add_gauge(
             "relay_level",

@@ -50,7 +50,7 @@ pub(crate) fn subscribe(
             let offset = position.0.checked_sub(start_lsn.0).expect("a source has no gaps");
             let batch = LogBatch { start_lsn: position, bytes: bytes.slice(offset as usize..) };
             shared.known_lsn.fetch_max(batch.end_lsn().0, Ordering::SeqCst);
-            shared.buffer.append_batch(batch.clone());
+            shared.buffer.append_batch(batch.clone(), shared.count_children() > 0);
             yield batch;
         }
     })

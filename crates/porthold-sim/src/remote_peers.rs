@@ -30,7 +30,7 @@ use crate::world::{World, format_node_name};
 
 const MEMBERSHIP_CHANGE_PROBABILITY: f64 = 0.01;
 const BACKLOG_PROBABILITY: f64 = 0.01;
-const COLD_START_PROBABILITY: f64 = 0.02;
+const CPU_SHORTAGE_PROBABILITY: f64 = 0.02;
 const MEMBER_PROBABILITY: f64 = 0.85;
 const HANDOVER_PROBABILITY: f64 = 0.2;
 
@@ -126,8 +126,8 @@ impl PeerNetwork for RemotePeers {
         self.find_other_member(page, |index| has_handover && index != self.node_index)
     }
 
-    fn is_cold_start(&self) -> bool {
-        self.link.context.draw_fault("peers.cold_start", COLD_START_PROBABILITY)
+    fn prefers_fetches(&self) -> bool {
+        self.link.context.draw_fault("peers.prefers_fetches", CPU_SHORTAGE_PROBABILITY)
     }
 
     fn is_worker_backlogged(&self) -> bool {

@@ -75,8 +75,8 @@ impl PeerNetwork for AdminPorts {
         self.pages.get_applied_lsn(page).is_some()
     }
 
-    fn is_cold_start(&self) -> bool {
-        self.membership.is_cold_start()
+    fn prefers_fetches(&self) -> bool {
+        crate::cpu_wait::prefers_fetches()
     }
 
     fn is_worker_backlogged(&self) -> bool {

@@ -91,17 +91,17 @@ async fn backlog_of_either_replica_sends_misses_to_the_page_service_unless_that_
 }
 
 #[tokio::test(start_paused = true)]
-async fn stalled_owner_costs_no_time_during_a_cold_start_and_is_asked_afterwards() {
+async fn stalled_owner_costs_no_time_while_fetches_are_preferred_and_is_asked_afterwards() {
     let fleet = Fleet::new();
     let owner = fleet.start_owner(0).await;
     let reader = fleet.start_reader(1).await;
     owner.set_conditions(Conditions { delay: Duration::ZERO, is_stalled: true });
 
-    *reader.view.is_cold_start.lock() = true;
+    *reader.view.prefers_fetches.lock() = true;
     assert_eq!(reader.count_slow_reads(0..80).await, 0);
-    assert_eq!(reader.get_metric("peer_cold_start_bypasses_total"), 80);
+    assert_eq!(reader.get_metric("peer_backlogged_bypasses_total"), 80);
 
     owner.set_conditions(Conditions::default());
-    *reader.view.is_cold_start.lock() = false;
+    *reader.view.prefers_fetches.lock() = false;
     assert_eq!(count_peer_reads(&reader, 80..160).await, 80);
 }

@@ -54,7 +54,7 @@ pub struct View {
     /// Whether the replica knows that it cannot reach the page service.
     pub is_cut_off: Mutex<bool>,
     pub is_backlogged: Mutex<bool>,
-    pub is_cold_start: Mutex<bool>,
+    pub prefers_fetches: Mutex<bool>,
 }
 
 impl PeerNetwork for View {
@@ -73,8 +73,8 @@ impl PeerNetwork for View {
         !*self.is_cut_off.lock()
     }
 
-    fn is_cold_start(&self) -> bool {
-        *self.is_cold_start.lock()
+    fn prefers_fetches(&self) -> bool {
+        *self.prefers_fetches.lock()
     }
 
     fn is_worker_backlogged(&self) -> bool {

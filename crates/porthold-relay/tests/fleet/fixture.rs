@@ -31,6 +31,7 @@ type Filter = Box<dyn Fn(RelayMessage) -> Option<RelayMessage> + Send>;
 #[derive(Default)]
 pub struct Interface {
     pub is_cut_off: AtomicBool,
+    pub is_cpu_contended: AtomicBool,
     /// The time that each byte sent occupies the link.
     pub nanoseconds_per_byte: AtomicU64,
     /// Changes or drops the messages that it sends.
@@ -142,6 +143,10 @@ impl RelayNetwork for Network {
             member.tasks.lock().spawn(async move { relay.serve_child(accepted).await });
             Ok(own)
         })
+    }
+
+    fn is_cpu_contended(&self) -> bool {
+        self.interface.is_cpu_contended.load(Relaxed)
     }
 }
 

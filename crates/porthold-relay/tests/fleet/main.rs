@@ -1,5 +1,6 @@
 //! Fleets of light subscribers on an in-memory log and network, in virtual time.
 
+mod batching;
 mod failures;
 mod fixture;
 mod holds;

@@ -11,7 +11,7 @@ use crate::peers::membership::{HotList, MemberState, View};
 /// The time in which a replica that has started hears from the others.
 const MIN_WARMING_TIME: Duration = Duration::from_millis(500);
 /// After a cold start of the fleet, the time in which a replica loads its page sets and serves the queries
-/// that the outage has delayed. It asks no owner meanwhile. See `journal/design/cold-fleet-start.md`.
+/// that the outage has delayed. It sends no list meanwhile. See `journal/design/cold-fleet-start.md`.
 const COLD_START_TIME: Duration = Duration::from_secs(2);
 /// How long a warming replica waits for a list. The scan of a 48 GB cache takes a few seconds.
 const LIST_TIMEOUT: Duration = Duration::from_secs(30);

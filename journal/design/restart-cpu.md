@@ -1,0 +1,69 @@
+# A mass restart that is short of both CPU time and fetches
+
+Figures are from `mass-restart` on a quiet 32-vCPU Intel Xeon (Emerald Rapids) VM, with under 0.1 core stolen. The forty replicas share 14 cores unless stated.
+No run had a wrong answer or a failed commit. Experiments had no LTO, and restarted the fleet every 5 s with another variant. **Each figure is one restart.**
+One variant's restarts differed by a factor of three or more, and a run's first was usually its best, so only large differences mean anything.
+
+## Where the time went
+
+c2db3aff, with LTO and four load threads, failed 1,217 and 1,417 queries, with a commit p99 of 32 and 26 ms. The limit is no failure: the page service has
+54,000 fetches a second beside the primary's 46,000, and a cold fleet needs about 40,000 with peers. Without them it needs 55,000, so an outage's backlog does not drain.
+
+| After the kill, ms | First tenth | Half | Nine tenths | Waiting for |
+|---|---|---|---|---|
+| The old process has exited | 50 | 130 | 200 | CPU: 2 core-seconds, mostly the kernel's locks while it frees private memory |
+| The new one runs | 60 | 220 | 340 | The supervisor, which deleted each directory (4 ms) before the next start |
+| It replays | 150 | 330 | 530 | A core, and 11 calls of `fsync` |
+| It has answered | 340 | 450 | 790 | A core, and its clients' connections |
+
+| Cores in use | From 0.4 to 1 s | Steady |
+|---|---|---|
+| Replay | 2.2 | 2.7 |
+| The client port, with the start of each miss | 2.4 | 2.0 |
+| Peer reads, both ends | 2.6 | 1.9 |
+| Fetch replies | 0.9 | 0.5 |
+| Page faults and committing memory | 2.0 | 0.3, but 3.2 on memory that the host does not back yet |
+| Membership, accepting, and the admin thread with its relays | 2.3 | 0.9 |
+| Other system calls and the runtime | 1.6 | About 2 |
+
+The last queries were those of the outage, on the replicas that returned first. A page node gives each replica an equal turn, and the kernel an equal share of the cores.
+
+## Changes
+
+| Change | Effect |
+|---|---|
+| A miss of a page that a peer keeps no longer rescans its dense extent | 0.45 core to none |
+| Carry-less multiplication for the frame checksum of a change | About 0.5 core to 0.1 |
+| A relay that waits for a CPU sends every 8 ms | Snapshot age p99 rises from 4 to 17 ms on busy cores. The saving was within the noise of 1 core |
+| The supervisor deletes directories after the starts | 0.15 s less of its serial work. The last start still came after 0.3 s or more |
+| A compute syncs one directory entry instead of 11 times | About 20 ms of a start. It was my guess for commit p99, **which it did not change** |
+| Frames are committed 16 MiB ahead instead of 64, the index only after the start, and a relay without children keeps 3 MiB | Not measured separately. The profile charged them about 0.7 core-second |
+| The tail is prefetched | Not measured |
+| Queued fetches go by deadline | 782 failures without it, and 0, 553 and 422 with it: within the spread |
+| The CPU's run queue decides whether owners are asked | Below |
+
+**Commit p99 was the benchmark's.** Each load thread closed 5,000 sockets at once, and read no commit reply for 70 ms. Its lateness did not show that, since
+the runtime polls the schedule between tasks. Sockets are now closed as they are reopened, which took the restart's second from 41 to 79 ms to 14 to 33. That is a correction, not a gain.
+
+## Whether to ask owners
+
+A peer read costs about twice a fetch's CPU time, and saves a quarter of a cold fleet's fetches. [A fixed bypass of 2 s](cold-fleet-start.md) ignored which of the two was short.
+
+| Rule | Failed on 14 cores | With 2 GiB of lag | On 10 cores |
+|---|---|---|---|
+| Bypass for 2 s | 422, 1,044 | 1,328 (with LTO) | |
+| Always ask | 50 to 1,851 | 798, 2,740 | 10,029 |
+| Never ask | | | 2,902 |
+| Bypass while waiting for a CPU, unless a fetch takes 25 ms | 63 to 690 | | 4,750 |
+| The same, with 60 ms | | | 3,411, 5,349 |
+| The same, with 100 ms (chosen) | | 0, 789 | See the result |
+| The same, with 200 ms | | 603 | |
+
+With 100 ms, only a replica whose own fetches queue asks owners, which lends it their turns at the page service. The wait comes from `/proc/thread-self/schedstat`.
+A fetch's time includes the worker's own delays, so those are allowed for. Before, they counted as congestion, which turned peer reads back on just when CPU time was shortest.
+
+## Not kept
+
+- **Accepting no client until half of the fleet runs,** to spread the backlog. With 40%, 50% and 75% it failed 2,814, 159 to 1,340, and 636 and 3,485, against 50 without. Cores were idle meanwhile.
+- **A low priority for the prefault threads** was not built. They hold the `mmap` lock, and a cache counts as full until they have run.
+- **Huge pages for private tables** were not tried again. On this VM a new huge page is usually one that the host does not back.
