@@ -133,6 +133,16 @@ class ConnectTest(unittest.TestCase):
             pool.starmap(make_deposits, arguments)
         self.assertEqual(query_balance(self.connection), 300)
 
+    def test_token_covers_an_unfinished_cursor_after_a_later_commit(self):
+        reader = self.connect(read_only=True)
+        cursor = reader.execute("SELECT balance FROM accounts")
+        token = reader.get_token()
+        with self.connection:
+            self.connection.execute(DEPOSIT)
+        self.assertEqual(reader.get_token(), token)
+        self.assertEqual(cursor.fetchall(), [(100,)])
+        self.assertEqual(query_balance(reader), 101)
+
     def test_token_makes_a_lagging_replica_wait(self):
         replica = self.connect(node="replica-0", read_only=True, check_same_thread=False)
         with ThreadPoolExecutor() as pool:

@@ -6,6 +6,7 @@ use rusqlite::ffi::{SQLITE_TXN_WRITE, sqlite3_file, sqlite3_stmt};
 
 use super::api::{borrow_text, get_api};
 use super::connection::RawConnection;
+use super::control_statement::ControlStatement;
 use super::file::get_state_for_release;
 use super::keyword::split_keyword;
 use super::open_file::OpenFile;
@@ -55,10 +56,17 @@ impl StatementStart {
         }
         let (connection, is_locked) =
             (state.get_connection(), state.session.get_snapshot_lsn().is_some());
+        let starts_under_lock = is_locked && self.is_outermost_autocommit;
+        let needs_current_snapshot = starts_under_lock && state.refuses_cursor_snapshots;
         // The last transaction ended in `sqlite3_reset`, after its last event, or the release failed.
-        state.has_inherited_lock |= is_locked
-            && self.is_outermost_autocommit
-            && (self.is_only_statement || state.refuses_cursor_snapshots);
+        state.has_inherited_lock |= starts_under_lock && self.is_only_statement;
+        // Any other statement under a cursor is checked alone, so that `porthold_token` can name its snapshot.
+        state.has_inherited_lock |= needs_current_snapshot
+            && matches!(
+                // SAFETY: guaranteed by the caller.
+                unsafe { ControlStatement::parse_statement(self.statement) },
+                Some(ControlStatement::Begin | ControlStatement::Savepoint(_))
+            );
         let may_serialize = is_locked && state.may_serialize;
         // A statement that takes the shared lock gets this error there.
         let must_report_failure = state.has_unreported_failure()
@@ -68,6 +76,7 @@ impl StatementStart {
             && (must_report_failure
                 || state.get_tracer().is_some_and(|tracer| tracer.transaction.has_failed())
                 || state.has_inherited_lock
+                || needs_current_snapshot
                 || state.has_uncommitted_pages()
                 || state.session.store.is_stopped())
             && connection.may_open_transaction(file, get_sql())
