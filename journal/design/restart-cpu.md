@@ -67,3 +67,22 @@ A fetch's time includes the worker's own delays, so those are allowed for. Befor
 - **Accepting no client until half of the fleet runs,** to spread the backlog. With 40%, 50% and 75% it failed 2,814, 159 to 1,340, and 636 and 3,485, against 50 without. Cores were idle meanwhile.
 - **A low priority for the prefault threads** was not built. They hold the `mmap` lock, and a cache counts as full until they have run.
 - **Huge pages for private tables** were not tried again. On this VM a new huge page is usually one that the host does not back.
+
+## Result
+
+With LTO, and with [page sets off the log's workers](page-sets-in-a-mass-restart.md). These runs did not alternate with the old build. The full scenario was ended at 21 s.
+The others had no lag, and restarted at 6 s.
+
+| Run | Failed in the warm-up | After the restart | Commit p99, ms | Slowest first answer, ms |
+|---|---|---|---|---|
+| c2db3aff, full, twice | 17, 89 | 1,183, 1,328 | 32, 26 | 665 in the second |
+| Now, full, `resp` | 0 | **64** | 12.5 | 542 |
+| No lag, `resp` | 0 | 0 | 9.8 | 536 |
+| No lag, 10 cores | 0 | 665 | 8.8 | 879 |
+| The same with `peer_reads = false` | 223 | 466 | 9.6 | 670 |
+
+**The goal of no failure is missed.** What stands in the way:
+
+- The replicas' cores are full from the kill until about 1.4 s, and half of the first second goes to exits, page faults and connections. The oldest queries finish at 0.85 s without lag.
+- With lag, every miss also reads the log until the page sets have loaded: 62,000 reads in the first two seconds. That takes the oldest queries past 1 s.
+- A read is still refused if the whole queue exceeds half of its remaining time, although an early deadline would now pass most of that queue. Admission has no estimate by deadline.
