@@ -14,12 +14,12 @@ fn read_with_timeout(workspace: &Workspace, page: u64, lsn: u64) -> Result<i64, 
     workspace.call("replica-0", &command).map(|reply| parse_slice(&reply))
 }
 
-/// Asserts that the replica itself ends the read, and blames the page service.
+/// Asserts that the replica itself ends the read, and blames `service`.
 #[track_caller]
-fn assert_times_out(workspace: &Workspace, page: u64, lsn: u64) {
+fn assert_times_out(workspace: &Workspace, page: u64, lsn: u64, service: &str) {
     wait_until(|| {
         let error = read_with_timeout(workspace, page, lsn).unwrap_err();
-        error.starts_with("TIMEOUT waiting_on=page")
+        error.starts_with(&format!("TIMEOUT waiting_on={service}"))
     });
 }
 
@@ -44,8 +44,8 @@ fn miss_fails_while_the_page_service_is_down() {
         let (workspace, lsn) = start_lagging_cluster(&format!("--set roll_forward={roll_forward}"));
         for action in ["pause", "kill"] {
             workspace.run(&format!("fault {action} page-*"));
-            assert_times_out(&workspace, CHANGED_PAGE, lsn);
-            assert_times_out(&workspace, UNCHANGED_PAGE, lsn);
+            assert_times_out(&workspace, CHANGED_PAGE, lsn, "page");
+            assert_times_out(&workspace, UNCHANGED_PAGE, lsn, "page");
             assert_eq!(retry_until_ok(|| read_with_timeout(&workspace, CACHED_PAGE, lsn)), 11);
         }
         workspace.run("fault start");
@@ -58,15 +58,15 @@ fn changed_page_fails_while_the_page_service_is_behind_and_no_records_apply() {
     for options in ["--set roll_forward=false", "--set log_page_reads=false"] {
         let (workspace, lsn) = start_lagging_cluster(options);
         if options.contains("roll_forward") {
-            assert_times_out(&workspace, CHANGED_PAGE, lsn);
+            assert_times_out(&workspace, CHANGED_PAGE, lsn, "page");
         }
         // The restart empties the log tail, and leaves an outdated copy in shared memory.
         workspace.run("fault kill replica-0");
         let lsn = workspace.commit_addition("primary", CACHED_PAGE, 100);
         workspace.run("fault start replica-0");
         assert_eq!(retry_until_ok(|| read_with_timeout(&workspace, UNCHANGED_PAGE, lsn)), 0);
-        assert_times_out(&workspace, CHANGED_PAGE, lsn);
-        assert_times_out(&workspace, CACHED_PAGE, lsn);
+        assert_times_out(&workspace, CHANGED_PAGE, lsn, "page");
+        assert_times_out(&workspace, CACHED_PAGE, lsn, "page");
 
         workspace.run("fault lag --bytes 0B");
         assert_eq!(workspace.read_number("replica-0", CHANGED_PAGE), 11);
@@ -100,7 +100,7 @@ fn roll_forward_fails_while_the_log_is_down() {
     workspace.run("fault kill log-*");
     // Prewarm may have loaded the page while the log was up.
     workspace.run("fault wipe-cache replica-0");
-    assert_times_out(&workspace, CHANGED_PAGE, lsn);
+    assert_times_out(&workspace, CHANGED_PAGE, lsn, "log");
     workspace.run("fault start");
     assert_eq!(workspace.read_number("replica-0", CHANGED_PAGE), 11);
 }
