@@ -76,7 +76,8 @@ The others had no lag, and restarted at 6 s.
 | Run | Failed in the warm-up | After the restart | Commit p99, ms | Slowest first answer, ms |
 |---|---|---|---|---|
 | c2db3aff, full, twice | 17, 89 | 1,183, 1,328 | 32, 26 | 665 in the second |
-| Now, full, `resp` | 0 | **64** | 12.5 | 542 |
+| Now, full, `resp`, twice | 0, 0 | **64, 93** | 12.5, 13.6 | 542, 617 |
+| Now, full, `client` | 0 | **29** | 11.4 | 505 |
 | No lag, `resp` | 0 | 0 | 9.8 | 536 |
 | No lag, 10 cores | 0 | 665 | 8.8 | 879 |
 | The same with `peer_reads = false` | 223 | 466 | 9.6 | 670 |
@@ -86,3 +87,4 @@ The others had no lag, and restarted at 6 s.
 - The replicas' cores are full from the kill until about 1.4 s, and half of the first second goes to exits, page faults and connections. The oldest queries finish at 0.85 s without lag.
 - With lag, every miss also reads the log until the page sets have loaded: 62,000 reads in the first two seconds. That takes the oldest queries past 1 s.
 - A read is still refused if the whole queue exceeds half of its remaining time, although an early deadline would now pass most of that queue. Admission has no estimate by deadline.
+- The first timeout through `client` named the page service with `have_lsn` 2 GiB behind, so some miss may still wait for its catch-up. That was not examined.
