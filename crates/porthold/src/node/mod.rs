@@ -73,11 +73,22 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         tracing::warn!("ignoring the injection table, which requires --allow-faults");
     }
     let workers = resources::start_workers(&cluster, &node)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = create_main_runtime()?;
     let result = runtime.block_on(serve_node(&arguments, Arc::new(cluster), node, workers));
     // Blocked threads must not delay the exit.
     runtime.shutdown_background();
     result
+}
+
+/// Creates a runtime that always has a thread for blocking work. At a limit on threads, Tokio queues
+/// such work only if it has one, and otherwise panics.
+fn create_main_runtime() -> Result<tokio::runtime::Runtime> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .thread_keep_alive(std::time::Duration::MAX)
+        .build()?;
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 async fn serve_node(
