@@ -146,6 +146,20 @@ Whole runs, with both kinds of polling:
 
 **A wrong guess.** I expected short time slices to help most, since threads waited for a CPU while vCPUs were idle. They made every variant worse.
 
+### Result
+
+| Workload | Build | Query p50; p99, ms |
+|---|---|---|
+| `scattered-steps` | The patch, over its three variants with polling | 3.1; 7.3 |
+| `scattered-reports` | 54ea2780; with the last two changes | 3.4; 9.7 and 3.2; 9.4 |
+| The same with the seed 31337 and more skew | With all changes | 2.8; 7.7 |
+| `replacement`, cut from 85 s to 38 | 54ea2780 | 3.0; 9.5 |
+| The same with the seed 909 | With all changes | 3.1; **10.5** |
+| `payments` through `client` at 220,000 queries/s, for 6 s | c2db3aff; with all changes | 0.8; 6.5 and 0.9; 6.7, both at 17 us a query |
+
+The builds with all changes also had main's cheaper replay. In the last run of `replacement`, the second of the kill had 1,450 of the 2,500 queries over 10 ms, and the rolling restart 550. After the kill, fetches were back at 200 a second
+within 3 s and p99 was about 7 ms, against up to 1,490 fetches and 9 ms with the old eviction. The full scenario has 47 more such seconds, and was not run.
+
 ### What stands in the way
 
 One worker of `scattered-reports` works for about 60% of the time, and at 75% the p99 is 15 ms or more. In about one second of fifteen, one replica is saturated for about 250 ms, with no slow yield, and that second's p99 is 17 to 33 ms.
