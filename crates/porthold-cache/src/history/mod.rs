@@ -30,6 +30,8 @@ use crate::pool::FramePool;
 
 /// Bounds the tail entries that one lookup visits, however hot the page.
 const MAX_TAIL_STEPS: usize = 4096;
+/// Bounds the records that one lookup lists, which its caller copies or applies under the cache's lock.
+const MAX_LISTED_BYTES: usize = 1 << 20;
 /// A set with more pages than `log_memory` divided by this is not inserted in the window index. That
 /// would take seconds of the cache's lock, and raise the bounds of all other pages.
 const MEMORY_BYTES_PER_RECORDED_PAGE: usize = 64;
@@ -255,7 +257,7 @@ impl History {
     }
 
     /// Lists the records of `page` at or below `lsn`, back to `floor`, the first one at or below
-    /// `base_lsn`, or the step limit. Returns the LSN above which the list is complete.
+    /// `base_lsn`, or a limit. Returns the LSN above which the list is complete.
     fn walk_tail(
         &self,
         page: PageId,
@@ -264,13 +266,17 @@ impl History {
         lsn: Lsn,
     ) -> (Lsn, TailRecords<'_>) {
         let mut records = TailRecords::new();
+        let mut listed_bytes = 0;
         for (step, entry) in self.tail.walk_bucket(page).enumerate() {
             let is_match = entry.page == page && entry.lsn <= lsn;
-            if entry.lsn <= floor || step == MAX_TAIL_STEPS || (is_match && entry.lsn <= base_lsn) {
+            let is_excluded =
+                is_match && (entry.lsn <= base_lsn || listed_bytes >= MAX_LISTED_BYTES);
+            if entry.lsn <= floor || step == MAX_TAIL_STEPS || is_excluded {
                 floor = floor.max(entry.lsn);
                 break;
             } else if is_match {
                 records.push((entry.lsn, entry.record));
+                listed_bytes += entry.record.len();
             }
         }
         records.reverse();

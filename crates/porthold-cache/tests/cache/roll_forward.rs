@@ -43,6 +43,21 @@ async fn each_miss_uses_the_cheapest_exact_source() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_miss_takes_a_mebibyte_of_records_from_the_tail_and_the_rest_from_the_log() {
+    for (write_count, expected_log_read_count) in [(100, 0), (200, 1)] {
+        let fixture = Fixture::new(CacheConfig { log_memory_bytes: 8 << 20, ..create_config(64) });
+        fixture.pages.set_applied_limit(fixture.write_value(8, 1));
+        fixture.write_value(7, 5);
+        for _ in 0..write_count {
+            fixture.log.commit_writes(&[(7, 8, &[1; 8000])]);
+        }
+        let lsn = fixture.replay();
+        assert_eq!(fixture.read_value(7, lsn).await, Ok((5, lsn)));
+        assert_eq!(fixture.get_log_read_count(), expected_log_read_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn global_floor_sends_unchanged_pages_to_the_log() {
     let last_written = LastWrittenKind::GlobalFloor { entry_count: 100 };
     let (fixture, _) = create_lagging_fixture(CacheConfig { last_written, ..create_config(64) });

@@ -1,8 +1,7 @@
-"""Under page service lag, reads of a hot page at older LSNs stall every connection of their worker thread for seconds.
+"""Under page service lag, reads of a hot page at older LSNs must not stall the other connections of their worker thread.
 
-Each such miss copies all of the page's records above the page service's LSN from the log tail, up to 4,096 records
-(32 MB), under the cache's lock, and applies them on the worker thread, although the last one overwrites all the
-others. The copy precedes admission, so a miss that is then refused has cost as much.
+Each such miss copied all of the page's records above the page service's LSN from the log tail, up to 4,096 records
+(32 MB), under the cache's lock, and applied them on the worker thread.
 
 One page is rewritten 4,000 times while the page service lags. One connection then pipelines 500 reads of 8 bytes of it at
 retained LSNs. Meanwhile another page, which is cached, is changed and read with `MIN` on eight other connections in turn,
@@ -10,7 +9,6 @@ so that one of them is on the same worker.
 `--control` leaves the lag out.
 """
 
-# trigger: depends on timing
 # cores: 4
 
 import itertools
