@@ -112,6 +112,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [reverted-log-nodes](design/reverted-log-nodes.md): Reverted memory, and two old log disks.
 - [log-page-index](design/log-page-index.md): The index from a page to its records.
 - [log-index-on-disk](design/log-index-on-disk.md): The older part of that index moves to files, so lag has no limit.
+- [long-lag](design/long-lag.md): A restart and a catch-up under 10 GiB of lag.
 - [log-read-cache](design/log-read-cache.md): Making per-page log reads cheap.
 - [log-priorities](design/log-priorities.md): Appends go before reads on a log node.
 - [log-flow-control](design/log-flow-control.md): Commits slow down before a log node's link starves its subscribers.
