@@ -32,6 +32,8 @@ use crate::pool::FramePool;
 const MAX_TAIL_STEPS: usize = 4096;
 /// Bounds the records that one lookup lists, which its caller copies or applies under the cache's lock.
 const MAX_LISTED_BYTES: usize = 1 << 20;
+/// A lookup that exceeds that bound lists only this many of the newest records.
+const KEPT_RECORD_COUNT: usize = 4;
 /// A set with more pages than `log_memory` divided by this is not inserted in the window index. That
 /// would take seconds of the cache's lock, and raise the bounds of all other pages.
 const MEMORY_BYTES_PER_RECORDED_PAGE: usize = 64;
@@ -269,10 +271,13 @@ impl History {
         let mut listed_bytes = 0;
         for (step, entry) in self.tail.walk_bucket(page).enumerate() {
             let is_match = entry.page == page && entry.lsn <= lsn;
-            let is_excluded =
-                is_match && (entry.lsn <= base_lsn || listed_bytes >= MAX_LISTED_BYTES);
-            if entry.lsn <= floor || step == MAX_TAIL_STEPS || is_excluded {
+            if entry.lsn <= floor || step == MAX_TAIL_STEPS || (is_match && entry.lsn <= base_lsn) {
                 floor = floor.max(entry.lsn);
+                break;
+            } else if is_match && listed_bytes >= MAX_LISTED_BYTES {
+                // The log must fold the older records in any case, so it takes most of these too.
+                floor = records.get(KEPT_RECORD_COUNT).map_or(entry.lsn, |(lsn, _)| *lsn);
+                records.truncate(KEPT_RECORD_COUNT);
                 break;
             } else if is_match {
                 records.push((entry.lsn, entry.record));

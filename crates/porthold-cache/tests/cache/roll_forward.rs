@@ -43,7 +43,7 @@ async fn each_miss_uses_the_cheapest_exact_source() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_miss_takes_a_mebibyte_of_records_from_the_tail_and_the_rest_from_the_log() {
+async fn a_miss_with_over_a_mebibyte_of_records_in_the_tail_reads_the_log() {
     for (write_count, expected_log_read_count) in [(100, 0), (200, 1)] {
         let fixture = Fixture::new(CacheConfig { log_memory_bytes: 8 << 20, ..create_config(64) });
         fixture.pages.set_applied_limit(fixture.write_value(8, 1));
