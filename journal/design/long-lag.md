@@ -56,7 +56,7 @@ The earlier figures, 184 and 202 ms and 40 MiB/s, are from [another machine](log
 | Stolen cores | Failed queries | Query p99 from 5 s after the restart | Query and commit p99 in the catch-up | Lag at the end | MiB/s |
 |---|---|---|---|---|---|
 | 0.32 | **1,182, all within 5 s of the restart** | 11.9 ms | 18.3 and **50 ms** | 3.5 GiB after 130 s | 51 |
-| 0.08 | 0 | 7.4 ms | 8.3 and 16 ms | 6.1 GiB after 30 s | about 100 |
+| 0.08 | 0 | 7.4 ms | 8.3 and 16 ms | 6.1 GiB after 40 s | about 100 |
 
 No commit failed. The page sets took 2.7 to 3.4 s. The first run's worst second from then on had a p99 of 154 ms. A third run was ended by its time limit, with no report.
 
