@@ -67,7 +67,9 @@ fn simulate(
             (step_count, miss_count) = (step_count + count.min(1), miss_count + count);
             if count > 0 && is_enabled {
                 let refresh_page = |page| cache.refresh_page(page);
-                for page in detector.observe_miss(pages, capacity, || false, refresh_page) {
+                for page in
+                    detector.observe_miss(pages, capacity, || false, refresh_page, |_| false)
+                {
                     cache.insert_page(page);
                     prefetch_count += 1;
                 }

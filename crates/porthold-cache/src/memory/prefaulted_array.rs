@@ -112,7 +112,8 @@ impl<T: Pod> PrefaultedArray<T> {
         }
     }
 
-    pub(crate) fn count_bytes(&self) -> usize {
+    /// Returns the size of the array in bytes.
+    pub fn count_bytes(&self) -> usize {
         self.prefaulter.length
     }
 
