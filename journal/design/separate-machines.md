@@ -1,6 +1,6 @@
 # Twelve, forty and 200 replicas on separate machines
 
-[Release 0.5.0](#release-050) has twelve and forty replicas, and the section after it twelve. The rest concerns forty and 200, on older code.
+[Release 0.6.0](#release-060) has forty replicas. [Release 0.5.0](#release-050) has twelve and forty replicas, and the section after it twelve. The rest concerns forty and 200, on older code.
 
 The aim there is 30,000 commits/s, and 10,000 queries/s on each of 40 replicas. In the fourth attempt the mass restart ends within 5 s. The latency
 targets, the loss of the primary and 200 replicas are still missed, and **every run of 40 was void** by the rule for steal time. The third
@@ -18,6 +18,121 @@ the log's workers, a failed log read is repeated, and peer reads have changed. W
 2. Do peer reads pay across a real network, in failures, latency, fetches or CPU time?
 
 That load needs over 300 cores. The layout is 0.5.0's, so that the runs compare.
+
+### The answers
+
+1. **No. Every run failed queries and commits.** With the defaults, 12 to 20% of the queries failed in the restart's first 5 s, and 1.1 to 2.7% in the next 20 s.
+2. **Peer reads do not pay on this workload.** They save a third of the fetches, and cost the replicas a quarter more CPU time. In the first 5 s, more queries failed with them in each of the three pairs, and the median query took 377 to 467 ms against 20 to 88.
+3. **The client library can refuse a busy client's commits for many seconds beside a healthy primary.** See [the commits](#the-commits). That is not fixed.
+4. **These runs show no gain over b0706209, and cannot exclude a loss.** After the restart, its one run failed fewer queries and commits than any of the three with the defaults. It also had the least steal time of the four.
+5. **The hosts were far busier than for 0.5.0.** They withheld 1.5 to 1.9 cores from the average replica, against 0.5 to 0.6, and over 4 of 8 from the worst. Queries failed before the restart too. So whether the goal holds on dedicated machines is still unknown.
+
+The nine runs checked 149 million queries, with no violation. None is `valid`.
+
+### Method of the runs
+
+Commit 41065011, on AMD EPYC virtual machines, with the layout and commands of [0.5.0](#forty-replicas). The scenario is that one, shortened: `warmup = "12s"`, `duration = "40s"`, the lag at 17 s, and the restart and its phase at 27 s.
+The clock stops for the filler, which took 33 to 64 s. Every run had a new database. Each machine was sampled once a second, with its node's metrics. The cluster was held for 24 minutes, or 189 core-hours.
+
+One short run was discarded as a warm-up. Because of its steal time, 20 machines of 8 cores were added to the 48, and the best 46 kept, so run 1 was the first on 12 of them. Two replicas moved to spare machines before run 3.
+**The primary's machine lost 4 to 5 cores before the lag in run 2, 2 to 4 after it in run 3, and 2 to 3 until the restart of run 4.** So all roles were assigned again before run 5, by their steal time so far. In runs 5, 7 and 9 a log node lost over 1 core, and was not replaced.
+Run 6 is the previous release, as a control. Runs 8 and 9 are **scaled down** to 5,000 queries/s a replica. No run was repeated or left out.
+
+### Failures and latency
+
+A second has 400,000 queries and 30,000 commits. A request counts in the second in which it was scheduled, so those that the kill interrupted count as before it. Nearly all failed queries of runs 1 to 8 are timeouts.
+
+| Run | Peer reads | Failed queries: 27 s before | Second 1 | 2 | 3 | 4 | 5 | Next 20 s | Failed commits: before; first 5 s; next 20 s |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | On | 358,596 | 124,580 | 83,063 | 47,783 | 22,468 | 15,697 | 219,784 | 9,885; 2,499; 2,041 |
+| 2 | Off | 35,344 | 58,010 | 34,388 | 21,464 | 12,911 | 13,347 | 54,544 | 395,816; 4,136; 0 |
+| 3 | On | 70,946 | 115,560 | 55,766 | 25,648 | 18,713 | 15,661 | 89,066 | 92,136; 58,651; 185,531 |
+| 4 | Off | 34,227 | 132,746 | 35,036 | 26,095 | 14,193 | 7,505 | 7,859 | 104,926; 47,513; 32,826 |
+| 5 | On | 275,633 | 132,935 | 103,874 | 66,956 | 50,039 | 40,041 | 120,068 | 7,182; 3,584; 415 |
+| 6 | On, b0706209 | 265,679 | 103,905 | 67,890 | 28,441 | 19,440 | 11,139 | 28,762 | 0; 4; 0 |
+| 7 | Off | 21,884 | 33,033 | 12,226 | 10,167 | 6,050 | 4,558 | 80,939 | 0; 19; 0 |
+| 8 | On, half rate | 52,644 | 57,929 | 11,197 | 8,323 | 5,711 | 4,523 | 12,564 | 4,171; 5,410; 292 |
+| 9 | Off, half rate | 353 | 21,629 | 1,419 | 2,450 | 2,541 | 3,170 | 14,970 | 0; 13,257; 235 |
+
+A failure counts as 1,000 ms or more. The last two columns are seconds from the kill, for half, 90% and all of the replicas. 25 s is the end of the run.
+
+| Run | Peer reads | Query p50, p99, ms: first 5 s | Next 20 s | Commit p50, p99, ms: first 5 s | Next 20 s | Fetches, peer reads a query | Replica's CPU, us a query | Ready | No more failures |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | On | 397, 1,000 | 3.0, 1,000 | 172, 1,000 | 49, 188 | 0.84, 0.90 | 156 | 0.21, 0.25, 0.50 | 4, 8, 25 |
+| 2 | Off | 24, 1,000 | 2.1, 616 | 188, 1,000 | 87, 217 | 1.26, 0.00 | 121 | 0.15, 0.27, 0.61 | 3, 6, 22 |
+| 3 | On | 377, 1,000 | 3.3, 1,000 | 725, 1,052 | 327, 1,052 | 0.83, 0.90 | 146 | 0.16, 0.23, 0.54 | 2, 12, 25 |
+| 4 | Off | 88, 1,000 | 2.5, 432 | 561, 1,052 | 76, 1,000 | 1.26, 0.00 | 118 | 0.14, 0.35, 0.65 | 3, 6, 16 |
+| 5 | On | 467, 1,000 | 4.6, 1,000 | 84, 1,000 | 43, 166 | 0.90, 0.78 | 151 | 0.20, 0.34, 0.48 | 3, 10, 25 |
+| 6 | On, b0706209 | 377, 1,000 | 2.8, 504 | 64, 487 | 41, 112 | 0.84, 0.89 | 152 | 0.19, 0.25, 0.52 | 2, 6, 23 |
+| 7 | Off | 20, 1,000 | 3.5, 1,000 | 104, 453 | 62, 183 | 1.24, 0.00 | 119 | 0.19, 0.25, 0.42 | 1, 17, 25 |
+| 8 | On, half rate | 28, 1,000 | 2.1, 279 | 95, 1,000 | 46, 139 | 0.90, 1.15 | 253 | 0.18, 0.26, 0.87 | 1, 3, 17 |
+| 9 | Off, half rate | 12, 1,000 | 1.9, 311 | 188, 1,000 | 62, 325 | 1.43, 0.00 | 202 | 0.19, 0.30, 0.43 | 16, 20, 20 |
+
+Each machine's steal time in cores, sorted, over the 25 s from the kill:
+
+| Run | Primary, of 8 | Log, of 8 | Page, of 3 | Replica and its load, of 8 |
+|---|---|---|---|---|
+| 1 | 0.7 | 0.0 0.0 0.5 | 0.0 0.0 0.1 0.1 0.1 0.1 0.1 0.1 0.2 0.2 0.2 0.2 0.3 0.3 0.3 0.4 0.4 0.5 0.5 0.5 0.8 0.8 0.9 1.0 1.2 1.3 1.4 1.5 1.5 1.5 1.6 1.8 | 0.1 0.1 0.1 0.3 0.3 0.3 0.3 0.5 0.5 0.6 0.7 0.7 0.7 0.8 0.8 0.9 0.9 1.0 1.1 1.1 1.3 1.3 1.4 1.4 1.5 1.8 1.9 2.0 2.1 2.1 2.1 2.2 2.2 2.4 2.4 2.8 3.6 3.7 4.2 4.8 |
+| 2 | 1.0 | 0.1 0.1 0.5 | 0.0 0.0 0.0 0.0 0.1 0.1 0.2 0.2 0.2 0.2 0.3 0.3 0.3 0.4 0.4 0.5 0.5 0.5 0.6 0.6 0.7 0.8 0.9 0.9 1.1 1.1 1.2 1.2 1.4 1.5 1.5 1.7 | 0.1 0.2 0.2 0.3 0.3 0.4 0.4 0.4 0.6 0.6 0.6 0.7 0.7 0.7 0.7 0.8 0.9 0.9 1.0 1.1 1.1 1.1 1.2 1.3 1.5 1.9 1.9 2.0 2.0 2.0 2.3 2.3 2.4 2.4 2.7 2.8 3.3 4.4 4.7 4.8 |
+| 3 | 3.2 | 0.1 0.7 0.8 | 0.0 0.0 0.0 0.1 0.1 0.1 0.1 0.2 0.2 0.2 0.3 0.3 0.4 0.4 0.4 0.4 0.4 0.5 0.5 0.5 0.5 0.5 0.6 0.6 0.7 0.9 1.1 1.2 1.3 1.4 1.7 1.8 | 0.2 0.2 0.2 0.3 0.4 0.4 0.4 0.5 0.6 0.6 0.6 0.7 0.7 0.8 0.9 0.9 1.0 1.1 1.3 1.3 1.3 1.3 1.5 1.5 1.5 1.6 1.8 1.9 2.2 2.2 2.3 2.5 2.8 2.9 3.1 3.6 3.9 3.9 4.1 4.7 |
+| 4 | 0.9 | 0.1 0.1 0.7 | 0.0 0.0 0.0 0.1 0.1 0.1 0.1 0.1 0.2 0.2 0.2 0.2 0.3 0.3 0.4 0.4 0.5 0.5 0.6 0.6 0.6 0.7 0.7 0.8 0.8 1.0 1.2 1.3 1.6 1.7 1.7 1.9 | 0.0 0.1 0.1 0.4 0.4 0.4 0.4 0.4 0.6 0.6 0.6 0.7 0.8 0.9 1.0 1.0 1.0 1.0 1.2 1.3 1.4 1.4 1.5 1.8 1.9 2.1 2.2 2.4 2.6 2.7 2.7 2.8 2.8 2.9 3.1 3.2 4.0 4.2 4.2 4.4 |
+| 5 | 0.1 | 0.1 0.2 1.4 | 0.0 0.0 0.0 0.2 0.2 0.2 0.2 0.4 0.4 0.4 0.4 0.4 0.5 0.5 0.5 0.5 0.5 0.5 0.6 0.6 0.6 0.8 1.0 1.0 1.1 1.2 1.2 1.5 1.6 1.6 1.7 1.9 | 0.1 0.1 0.2 0.3 0.3 0.4 0.6 0.6 0.7 0.8 0.8 0.8 0.9 1.0 1.1 1.2 1.3 1.3 1.4 1.5 1.6 1.6 1.9 2.1 2.4 2.7 2.8 2.8 2.8 2.9 2.9 3.1 3.2 3.3 3.3 3.4 3.5 3.8 4.3 4.3 |
+| 6 | 0.1 | 0.0 0.1 0.6 | 0.0 0.0 0.0 0.1 0.1 0.2 0.2 0.2 0.3 0.3 0.3 0.3 0.3 0.4 0.4 0.6 0.6 0.6 0.6 0.6 0.7 0.7 0.8 0.8 0.9 1.0 1.2 1.3 1.4 1.7 1.9 1.9 | 0.1 0.2 0.2 0.3 0.4 0.5 0.6 0.6 0.8 0.8 0.8 0.8 0.9 1.0 1.0 1.0 1.0 1.1 1.1 1.1 1.1 1.2 1.2 1.3 1.3 1.5 1.5 1.6 1.6 1.6 1.7 1.8 2.0 2.5 2.7 3.1 3.2 3.4 3.5 3.9 |
+| 7 | 0.4 | 0.3 1.0 1.2 | 0.0 0.1 0.1 0.1 0.2 0.2 0.3 0.4 0.4 0.4 0.4 0.4 0.4 0.5 0.5 0.6 0.6 0.7 0.7 0.8 0.8 0.8 0.8 0.8 0.8 0.9 1.1 1.1 1.4 1.4 1.7 1.9 | 0.1 0.3 0.4 0.4 0.4 0.6 0.8 0.8 0.8 0.8 0.9 0.9 1.0 1.0 1.1 1.1 1.2 1.3 1.3 1.4 1.8 1.8 1.8 2.0 2.0 2.1 2.4 2.5 2.6 2.7 2.9 3.0 3.2 3.2 3.4 3.9 3.9 4.1 4.2 5.1 |
+| 8 | 0.5 | 0.2 0.2 0.3 | 0.0 0.0 0.0 0.0 0.0 0.0 0.0 0.1 0.1 0.1 0.1 0.2 0.2 0.3 0.3 0.3 0.4 0.4 0.5 0.6 0.7 0.7 0.7 0.8 1.2 1.2 1.2 1.5 1.5 1.6 1.7 1.7 | 0.1 0.1 0.1 0.2 0.2 0.3 0.3 0.4 0.4 0.4 0.4 0.5 0.5 0.6 0.7 0.9 0.9 0.9 1.0 1.1 1.1 1.2 1.3 1.4 1.5 1.5 1.6 1.6 1.6 1.8 1.9 2.0 2.3 2.7 2.9 3.4 3.4 3.5 3.9 5.0 |
+| 9 | 0.3 | 0.1 0.7 1.4 | 0.0 0.0 0.0 0.0 0.0 0.1 0.1 0.1 0.1 0.1 0.2 0.2 0.3 0.3 0.5 0.5 0.6 0.6 0.8 0.8 0.9 1.1 1.2 1.2 1.3 1.5 1.6 1.8 1.8 2.0 2.1 2.1 | 0.1 0.1 0.1 0.2 0.3 0.3 0.4 0.4 0.5 0.5 0.5 0.5 0.6 0.7 0.8 0.9 0.9 1.0 1.1 1.1 1.3 1.3 1.4 1.4 1.5 1.5 1.6 1.6 1.6 1.8 2.1 2.4 2.7 2.7 2.8 2.8 3.2 4.3 4.3 4.4 |
+
+### Where the time went
+
+Cores of the average machine in the restart's first 5 s, in runs 5 and 7. Soft interrupts overlap the processes' time. The run queue is the time for which the node's threads waited for a core inside their machine.
+
+| Role, cores | Peer reads | Node: computing | Node: kernel | Load | Tunnel | Soft interrupts | Stolen | Idle | Run queue | MB/s in, out |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Replica, 8 | On | 0.94 | 0.68 | 0.55 | 0.69 | 0.44 | 2.00 | 2.53 | 1.02 | 205, 94 |
+| Replica, 8 | Off | 0.63 | 0.58 | 0.63 | 0.53 | 0.46 | 1.76 | 2.95 | 0.61 | 169, 13 |
+| Primary, 8 | On | 1.83 | 0.89 | 0.00 | 0.79 | 0.29 | 0.22 | 3.31 | 1.77 | 118, 22 |
+| Primary, 8 | Off | 1.97 | 1.25 | 0.00 | 0.84 | 0.30 | 0.51 | 2.52 | 2.71 | 136, 24 |
+| Log, 8 | On | 1.21 | 0.73 | 0.00 | 0.64 | 0.32 | 0.94 | 3.66 | 0.75 | 17, 142 |
+| Log, 8 | Off | 1.27 | 0.79 | 0.00 | 0.65 | 0.30 | 1.15 | 3.26 | 1.08 | 19, 88 |
+| Page, 3 | On | 0.30 | 0.25 | 0.00 | 0.37 | 0.16 | 0.74 | 1.05 | 0.55 | 4, 135 |
+| Page, 3 | Off | 0.39 | 0.32 | 0.00 | 0.44 | 0.19 | 0.61 | 0.90 | 0.78 | 2, 195 |
+
+No role runs out of cores on average. The time goes into waits: in the first 5 s of runs 1 to 5 and 7, a fetch took 30 to 47 ms, of which 3 are injected, and a peer read 55 to 60 ms.
+A tunnel is one thread. With peer reads, a replica's tunnel uses 0.7 core, near the 0.9 at which it saturates, and it sends seven times the bytes. A real network card would not charge that.
+
+### Why the last were last
+
+The slowest replicas to become ready, and nearly all that failed late, were on starved machines. This is the share of a replica's queries that failed in a second, by its machine's steal time around that second, over runs 1 to 5 and 7:
+
+| Time from the kill | Under 1.5 cores: on | Off | 1.5 to 3: on | Off | Over 3: on | Off |
+|---|---|---|---|---|---|---|
+| 0 to 2 s | 8.4% | 3.7% | 31% | 6.4% | 71% | 43% |
+| 2 to 5 s | 0.11% | 0.02% | 3.4% | 0.08% | 37% | 15% |
+| 5 to 25 s | 0.001% | 0.0002% | 0.02% | 0.005% | 10% | 3.2% |
+
+- **From 5 s on, 99.7% of the failures are on machines that lost over 3 cores,** which is 18% of the replicas' seconds. A session stays on its machine's replica, and its load generator starves with it.
+- **The first 2 s fail on healthy machines too,** so steal time does not explain them. Half of the replicas are ready within 0.21 s, but the median one takes 1 to 2 s to load its page sets, and reads the log on its misses until then.
+  Until a replica is ready, the library sends queries to the primary. Of those scheduled in the first second, 2,300 to 7,400 failed there.
+- **Peer reads make every cell worse.** An owner in a cold fleet misses about half of the time, and then adds its own fetch. In the first 5 s, 13 to 18% of the peer reads timed out.
+- **The rule that [bypasses owners while a replica waits for a CPU](restart-cpu.md) hardly applied.** Its counter rose by at most 5,000 in the first 5 s, of over 4 million misses. It reads a worker's time in the run queue, which averaged about 25% against the rule's 40%, and it does not see the tunnel.
+  The rule for distant owners bypassed 1.0 to 1.1 million. Commit 11ac463d asked no owner for 2 s after a cold start, and this rule replaced that. The two were not compared here.
+- Half the rate does not end the failures. In run 9 all forty replicas failed some, from 5 s on mostly with `OVERLOADED`, while both copies of one shard lost 2 of their 3 cores.
+
+### The commits
+
+Most failed commits of runs 2 to 4 coincide with a starved primary. **Those of runs 1, 5 and 8 do not.** In run 5, about 750 commits/s failed for 16 s, from the first second after the filler, when the load resumed after 33 s of silence.
+The primary lost 0.1 to 0.3 core meanwhile. In the sampled seconds before the restart, it refused no commit, and the others had a p99 of 103 and 163 ms. Every failure was `OVERLOADED`, after 505 ms, or half of the timeout, so the library refused it unsent.
+Each of the 80 load threads sends 375 commits/s, and the failures come in steps of that size: 1,100 and then 375 a second for 21 s in run 1, and 375 for 16 s in run 8. So single clients lose nearly all their commits.
+
+The likely cause, from reading `backoff.rs` and `commit_window.rs` in the client, is this. It was not reproduced on one machine.
+
+1. A client is exempt from the backoff only for 1 s after it has had 64 replies within 1 s. After a silence, or at its start, one late commit therefore starts a pause.
+2. Each pause restarts the window at one commit. At a commit latency of 40 ms, the client cannot get the 64 replies that would end the backoff.
+3. Each heartbeat that is 25 ms late starts another pause, until the backoff expires 5 to 25 s after the last late commit.
+
+Those files are the same in b0706209, whose run did not show it. Runs 2, 7 and 9 did not show it after the filler either. Counting the commits that a client is offered, instead of its replies, would be the first thing to try.
+
+Commits also fail in the restart's first 2 s, while the primary answers the queries of replicas that are not ready. Its tunnel then uses 0.8 to 0.9 core, and receives about twice the bytes. Run 9 lost 13,100 commits in those seconds.
 
 ## Release 0.5.0
 
