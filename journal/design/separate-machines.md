@@ -34,7 +34,7 @@ The nine runs checked 149 million queries, with no violation. None is `valid`.
 Commit 41065011, on AMD EPYC virtual machines, with the layout and commands of [0.5.0](#forty-replicas). The scenario is that one, shortened: `warmup = "12s"`, `duration = "40s"`, the lag at 17 s, and the restart and its phase at 27 s.
 The clock stops for the filler, which took 33 to 64 s. Every run had a new database. Each machine was sampled once a second, with its node's metrics. The cluster was held for 24 minutes, or 189 core-hours.
 
-One short run was discarded as a warm-up. Because of its steal time, 20 machines of 8 cores were added to the 48, and the best 46 kept, so run 1 was the first on 12 of them. Two replicas moved to spare machines before run 3.
+One short run was discarded as a warm-up. Because of its steal time, 20 machines of 8 cores were added to the 48, and the best 46 kept, so run 1 was the first on 14 of them. Two replicas moved to spare machines before run 3.
 **The primary's machine lost 4 to 5 cores before the lag in run 2, 2 to 4 after it in run 3, and 2 to 3 until the restart of run 4.** So all roles were assigned again before run 5, by their steal time so far. In runs 5, 7 and 9 a log node lost over 1 core, and was not replaced.
 Run 6 is the previous release, as a control. Runs 8 and 9 are **scaled down** to 5,000 queries/s a replica. No run was repeated or left out.
 
