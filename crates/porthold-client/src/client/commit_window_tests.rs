@@ -102,6 +102,26 @@ fn a_stall_does_not_pause_a_client_with_a_high_rate() {
     assert_eq!(sender.count_free_slots(), 4096 - 1000);
 }
 
+/// A known issue: see `journal/bugs/clients/long-stall-pauses-busy-client.md`.
+#[test]
+#[should_panic(expected = "the client is still paused")]
+fn a_client_with_a_high_rate_resumes_after_a_long_stall() {
+    let mut sender = Sender::new();
+    sender.send_commits(100);
+    (0..100).for_each(|_| sender.window.record_reply(sender.now, sender.now));
+    sender.send_commits(1000);
+    sender.send_late_commit(Duration::from_millis(1500));
+    (0..1000).for_each(|_| sender.window.release_slot());
+    let end_time = sender.now + Duration::from_secs(3);
+    while sender.now < end_time {
+        sender.wait_for_slot();
+        sender.exchange_heartbeat(BASE_LATENCY);
+        sender.exchange_heartbeat(QUEUED_LATENCY);
+    }
+    let slot_count = sender.count_free_slots();
+    assert!(slot_count > 1, "the client is still paused, with slot_count={slot_count}");
+}
+
 #[test]
 fn the_window_settles_at_the_target_delay_after_a_burst() {
     const TRANSFER_TIME: Duration = Duration::from_millis(1);
