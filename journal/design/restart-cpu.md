@@ -88,3 +88,39 @@ The others had no lag, and restarted at 6 s.
 - With lag, every miss also reads the log until the page sets have loaded: 62,000 reads in the first two seconds. That takes the oldest queries past 1 s.
 - A read is still refused if the whole queue exceeds half of its remaining time, although an early deadline would now pass most of that queue. Admission has no estimate by deadline.
 - The first timeout through `client` named the page service with `have_lsn` 2 GiB behind, so some miss may still wait for its catch-up. That was not examined.
+
+## The last failures
+
+**The candidate below is not merged:** two of the overload scripts were not run on it.
+These runs had LTO and 2 GiB of lag. One build traced each replica's slow reads and refusals, and the fleet restarted every 4 s with another variant.
+
+- The first three replicas answer 40 to 100 ms after the first start, and the median one after 200 ms. In half a second they get 550 to 900 queries each, against 230.
+- The sampled failures waited for fetches, up to 780 ms in one step, and about 10 ms for the log. One such replica had 929 fetches in flight, in order of arrival, and got a fortieth of the spare capacity.
+- Nearly all refusals were the cache's. Without any refusal, they became timeouts.
+- From the code, a load that expires between two requests, or that a miss has joined, names the page service and its position whatever it waited for. That probably explains the timeout that was 2 GiB behind. It is unchanged.
+
+| Variant | Failed in each restart | `overload`: queries a second; failed hot queries |
+|---|---|---|
+| c2db3aff | | 15,773; 3,937 |
+| Before | 87, 198, 273 | 14,097; 17,062 |
+| No refusals | 359, 238 | |
+| `LOADING` for a new replica's excess queries | 350, 242, 142 | |
+| A: 3 of 4 reads go to the client with the earliest deadline | 62, 81, 156 | 13,755; 14,179, with 1 of 2 |
+| A, and each client's reads sorted too. Not kept: its window would not see the queue | 3, 9, 60 | |
+| A, and no refusals | 0, 0 | |
+| B: admission counts only earlier deadlines | 87 | |
+| A and B | 59, 18 | |
+| The same, with an initial window of 64 | 10, 28 | |
+| The same, always asking owners | 516, 615 | |
+| A for 1 of 2 reads, and B | 3, 2 | **6,395**; 22,563 |
+| **The same, but a client's queue that stands for 1 s goes by arrival, without B** (the candidate, not traced) | 41, 0, 1, 53, 37 | 14,082; 9,268 |
+
+Each `overload` figure is one run. **It is still worse than at c2db3aff,** probably because of the order by deadline in a queue's first second.
+
+| The candidate in the full scenario, ended at 21 s | Failed in the warm-up | After the restart | Commit p99, ms |
+|---|---|---|---|
+| `resp`, twice | 0, 1 | 0, 0 | **26.0, which is not valid;** 14.0 |
+| `client` | 0 | 2 | 10.7 |
+
+Commit p99 in the restart's second was 22 to 83 ms, against 43 and 83 before. Two of the three runs of repeated restarts were also invalid, at 23 and 25 ms. The cause was not found.
+**No failure is still not assured.** Ten replica cores were not measured again, and the primary's fetches were not examined.
