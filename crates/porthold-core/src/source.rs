@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Priority, Result};
+use crate::{Deadline, Priority, Result};
 
 /// A queue of requests. It owns their window and their retries.
 pub trait Source<Request, Reply>: Send + Sync {
@@ -28,6 +28,12 @@ pub trait Source<Request, Reply>: Send + Sync {
     /// wrong value costs time, not correctness.
     fn estimate_wait(&self, _priority: Priority) -> Duration {
         Duration::ZERO
+    }
+
+    /// As [`Self::estimate_wait`], for a request with `deadline`. A source overrides it if such a
+    /// request overtakes those with later deadlines.
+    fn estimate_wait_with_deadline(&self, priority: Priority, _deadline: Deadline) -> Duration {
+        self.estimate_wait(priority)
     }
 }
 

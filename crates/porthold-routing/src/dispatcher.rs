@@ -7,7 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::queue::{Queue, compute_key};
+use crate::queue::Queue;
 use crate::router::{Attempt, Route, Router};
 use crate::{DeadlineKey, DeadlineSet, EndpointSet, ErrorClass, Liveness, Request, RequestOptions};
 
@@ -232,6 +232,13 @@ impl<R: Request> Dispatcher<R> {
         self.queues[..=priority as usize].iter().map(Queue::estimate_wait).sum()
     }
 
+    /// Returns the earliest and the latest deadline by which the queued demand reads are ordered, unless a
+    /// commit's read is queued before them or their queue is standing.
+    pub(crate) fn get_demand_deadline_range(&self) -> Option<(Instant, Instant)> {
+        let range = self.queues[Priority::Demand as usize].get_deadline_range();
+        range.filter(|_| !self.has_queue(Priority::Commit))
+    }
+
     /// Returns whether a request of `priority` or a higher one waits for a slot.
     #[inline]
     fn has_queue(&self, priority: Priority) -> bool {
@@ -359,7 +366,7 @@ impl<R: Request> Dispatcher<R> {
             self.schedule_check(index, now + interval.min(MAX_CHECK_INTERVAL));
         } else if self.has_queue(priority) || !self.try_send(index, now) {
             let Entry { id, route, .. } = &self.entries[index];
-            self.queues[priority as usize].ids.insert(compute_key(*id, route));
+            self.queues[priority as usize].insert_request(*id, route, now);
             self.schedule_check(index, now + 10 * MAX_CHECK_INTERVAL);
         }
     }

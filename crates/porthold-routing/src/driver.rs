@@ -80,6 +80,9 @@ pub struct Driver<R: Request> {
     state: CachePadded<Mutex<State<R>>>,
     /// The dispatcher's estimates, for readers that must not take the lock.
     wait_micros: [AtomicU64; 3],
+    /// The range of the queued demand reads' deadlines, from `created_at`. It is current while they have a wait.
+    demand_deadline_micros: [AtomicU64; 2],
+    created_at: Instant,
 }
 
 impl<R: Request> Driver<R> {
@@ -90,6 +93,8 @@ impl<R: Request> Driver<R> {
         Self {
             state: Mutex::new(State { dispatcher, senders, timer: None, sinks: Vec::new() }).into(),
             wait_micros: Default::default(),
+            demand_deadline_micros: Default::default(),
+            created_at: Instant::now(),
         }
     }
 
@@ -174,6 +179,10 @@ impl<R: Request> Driver<R> {
         .await
     }
 
+    fn convert_to_micros(&self, time: Instant) -> u64 {
+        (time - self.created_at).as_micros() as u64
+    }
+
     fn update_state<T>(&self, change: impl FnOnce(&mut State<R>, Instant) -> T) -> T {
         let (now, mut wakers) = (Instant::now(), SmallVec::<[Waker; 4]>::new());
         let mut state = lock_spinning(&self.state);
@@ -193,6 +202,12 @@ impl<R: Request> Driver<R> {
             if self.wait_micros[priority as usize].load(Relaxed) != micros {
                 self.wait_micros[priority as usize].store(micros, Relaxed);
             }
+        }
+        if self.wait_micros[Priority::Demand as usize].load(Relaxed) > 0 {
+            let range = dispatcher.get_demand_deadline_range();
+            let (first, last) = range.unwrap_or((self.created_at, self.created_at));
+            self.demand_deadline_micros[0].store(self.convert_to_micros(first), Relaxed);
+            self.demand_deadline_micros[1].store(self.convert_to_micros(last), Relaxed);
         }
         let completions = std::mem::take(&mut dispatcher.completions);
         drop(state);
@@ -224,6 +239,24 @@ impl<R: Request> Source<R, R::Reply> for Driver<R> {
     fn estimate_wait(&self, priority: Priority) -> Duration {
         Duration::from_micros(self.wait_micros[priority as usize].load(Relaxed))
     }
+
+    fn estimate_wait_with_deadline(&self, priority: Priority, deadline: Instant) -> Duration {
+        let wait = self.estimate_wait(priority);
+        if priority != Priority::Demand || wait.is_zero() {
+            return wait;
+        }
+        let [first, last] = self.demand_deadline_micros.each_ref().map(|it| it.load(Relaxed));
+        wait.mul_f64(estimate_share_ahead(first, last, self.convert_to_micros(deadline)))
+    }
+}
+
+/// Returns the share of a queue with deadlines from `first` to `last` that precedes `deadline`. It assumes
+/// that they are evenly spaced, since counting them would need the lock.
+fn estimate_share_ahead(first: u64, last: u64, deadline: u64) -> f64 {
+    if deadline >= last || first >= last {
+        return 1.0;
+    }
+    deadline.saturating_sub(first) as f64 / (last - first) as f64
 }
 
 /// Passes each run of `completions` for one sink to it in one call.
@@ -242,5 +275,21 @@ struct ChannelSink<Reply>(Mutex<Option<oneshot::Sender<Result<Reply>>>>);
 impl<Reply: Send> Sink<Reply> for ChannelSink<Reply> {
     fn complete_requests(&self, results: &mut dyn Iterator<Item = (u64, Result<Reply>)>) {
         results.zip(self.0.lock().take()).for_each(|((_, result), sender)| _ = sender.send(result));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_waits_only_for_earlier_deadlines() {
+        let shares = [50, 100, 200, 500, 900].map(|it| estimate_share_ahead(100, 500, it));
+        assert_eq!(shares, [0.0, 0.0, 0.25, 1.0, 1.0]);
+    }
+
+    #[test]
+    fn request_waits_for_the_whole_queue_without_a_range_of_deadlines() {
+        assert_eq!([(0, 0), (500, 400)].map(|it| estimate_share_ahead(it.0, it.1, 100)), [1.0; 2]);
     }
 }

@@ -179,7 +179,10 @@ impl Entry {
             }
             Request::Records(request) => {
                 if plan.max_queue_time.is_some() {
-                    let wait = context.sources.get_records().estimate_wait(request.priority);
+                    let wait = context
+                        .sources
+                        .get_records()
+                        .estimate_wait_with_deadline(request.priority, request.deadline);
                     self.check_queue_time(context, limits, wait, now)?;
                 }
                 self.wait_timer.start_records_wait(now);
@@ -206,10 +209,11 @@ impl Entry {
     ) -> Result<()> {
         if self.fetch_started_at.is_none() {
             let plan = &self.load.plan;
-            let wait = context.sources.find_images(plan.page).estimate_wait(plan.options.priority);
+            let (images, options) = (context.sources.find_images(plan.page), plan.options);
+            let wait = images.estimate_wait_with_deadline(options.priority, options.deadline);
             self.check_queue_time(context, limits, wait, now)?;
             self.fetch_started_at = Some(now);
-            self.is_latency_sample = wait.is_zero();
+            self.is_latency_sample = images.estimate_wait(options.priority).is_zero();
         }
         if must_wait && !self.is_waiting {
             context.metrics.add(Counter::Waits, 1);

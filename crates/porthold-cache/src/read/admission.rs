@@ -62,8 +62,18 @@ fn admit_miss(
         miss.max_queue_time = Some(max_queue_time);
     }
     let is_late = |wait: Duration| wait > max_queue_time;
-    let is_image_late = is_late(context.sources.find_images(page).estimate_wait(options.priority));
-    let are_records_late = is_late(context.sources.get_records().estimate_wait(options.priority));
+    let is_image_late = is_late(
+        context
+            .sources
+            .find_images(page)
+            .estimate_wait_with_deadline(options.priority, options.deadline),
+    );
+    let are_records_late = is_late(
+        context
+            .sources
+            .get_records()
+            .estimate_wait_with_deadline(options.priority, options.deadline),
+    );
     if !(is_image_late || are_records_late)
         || state.loads.find_load(page).is_some()
         || state.pool.find_current_frame(page).is_some()
