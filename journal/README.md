@@ -175,6 +175,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [c-api](design/c-api.md): `libporthold`, and what a hit from C costs.
 - [shared-memory-bench](design/shared-memory-bench.md): Load, checking and `chaos` in attached processes.
 - [release-0.5.0-measurements](design/release-0.5.0-measurements.md): Every run behind the figures of 0.5.0, and what was not measured.
+- [release-0.6.0-measurements](design/release-0.6.0-measurements.md): Every run behind the figures of 0.6.0, and the goals that are missed.
 - [answer-checker](design/answer-checker.md): How every answer is checked.
 - [streaming-checker](design/streaming-checker.md): Checking a run while it is in progress.
 - [distributed-check](design/distributed-check.md): Checking every answer on many load machines.

@@ -3,7 +3,7 @@
 ## Problem
 
 In `examples/scenarios/long-lag.toml`, cold replicas had a query p99 of about 200 ms, and nobody had seen the page service finish catching up.
-The goal was 20 ms from 5 s after the restart, and a catch-up under the full load. **The first is met. The catch-up fails no request, but was still not seen to its end.**
+The goal was 20 ms from 5 s after the restart, and a catch-up under the full load. **The first is met. The catch-up fails no request, and was seen to its end only on tmpfs.**
 
 Scaled runs are single runs on an idle 32-vCPU Intel Xeon VM, with LTO and all data on tmpfs, where fsync is free. They have `--set fault.0.bytes=3GiB --set fault.2.at=25s`
 unless stated. No answer was wrong in any run.
@@ -59,6 +59,9 @@ The earlier figures, 184 and 202 ms and 40 MiB/s, are from [another machine](log
 | 0.08 | 0 | 7.4 ms | 8.3 and 16 ms | 6.1 GiB after 40 s | about 100 |
 
 No commit failed. The page sets took 2.7 to 3.4 s. The first run's worst second from then on had a p99 of 154 ms. A third run was ended by its time limit, with no report.
+
+One more run, of 41065011 on the Xeon with all data on tmpfs and `--set duration=190s`, failed nothing and caught up in 115 s. Query p99 was 6.5 ms from 5 s after the restart.
+From the start of the catch-up it was 6.7 ms, and commit p99 20.7. The page nodes wrote 74 GB, and held at most 34.
 
 ## What stands in the way
 

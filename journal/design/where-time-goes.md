@@ -79,3 +79,18 @@ A query of twelve steps cannot take under 3.6 ms through peers, and one fetch ad
 | `scattered-reports`, routed by the client library | 6.1; 18.2 | 7.2; 2.1 | Waits for a CPU, with a flat profile. Of 1.17 fetches a query, 1.11 are the reports' |
 | `replacement`, routed by the client library, the second in which a third are killed | 3; 27, then 2; 6 to 7 | | 31,000 fetches of the lost pages in that second |
 | `mass-restart`, from 5 s on | 9; 73, against 15 to 19 without peers | 12 cores, all busy | A peer read adds two waits for a CPU |
+
+## Release 0.6.0 (91e35a77)
+
+Latencies and failures are [three runs](release-0.6.0-measurements.md) on AMD EPYC. The profiles are single runs on Intel Xeon, in the entries that each row names.
+
+| Job | Measured | Limit | Half, 90%, last | Where the time goes | Why the last are last |
+|---|---|---|---|---|---|
+| Mass restart, `resp` ([profile](restart-cpu.md)) | 388 to 834 failures, all within 2 s | None: 54,000 fetches a second are spare, and 40,000 needed | First answers at c2db3aff: 0.45 s, 0.79 s. The last is now at 0.54 s | The 14 cores are full for 1.4 s: peer reads 2.6, the port 2.4, membership and accepting 2.3, replay 2.2, page faults 2.0, before the changes | The first replicas to return get the outage's queries, and wait for fetches. 1710cc74 addresses that |
+| The same on 10 cores | 7,454 to 8,960 | | | Not profiled | |
+| [Forty machines](separate-machines.md#release-060) | 12 to 20% fail in 5 s | None | Every replica is ready within 0.7 s | That entry has the table | Machines that lose over 3 cores |
+| `scattered-steps` ([profile](peer-read-costs.md#one-poller-for-each-thread-and-one-worker-for-each-replica)) | p99 9.7 to 10.2 ms on a quiet host | 7 ms | | A step is about 45 us of work, a third of it system calls. The rest polls | Twelve steps |
+| `scattered-reports` | p99 17 to 19 ms; 9.4 to 9.7 on Xeon | 7 ms | | One worker is 60% busy on Xeon, and at 75% the p99 is 15 ms or more | Queues for the replica's one worker, presumably: EPYC was not profiled |
+| `replacement` | p99 8.8 to 9.1 ms | 7 ms | | | The 5 s after the kill, at 19 to 20 ms |
+| [10 GiB of lag](long-lag.md) | Caught up in 115 s on Xeon and tmpfs | 30 s | | Flushes, merges and splits fill three shared cores | Page nodes write their data about twice |
+| One replica, `client` | 15.4 us a query, as in 0.5.0 | 7.8 us | | [Unchanged](serving-path-packets.md#what-stands-in-the-way) | 250,000 queries/s take 96% of four cores, so any stolen time queues |

@@ -1,0 +1,61 @@
+# The measurements of release 0.6.0
+
+Each batch ran `experiments/speed_goals.py` on a fresh, otherwise idle 32-vCPU AMD EPYC machine, and alternated with b0706209 (0.5.0), which ran first. Memory was written once during the build.
+No run had a violation. Lists are in the order of the runs, and "stolen" is the cores that the host withheld.
+
+Both builds got the same scenario files and `RUST_BACKTRACE=0`, but each ran its own `bench`. That of 0.6.0 closes failed sockets gradually, starts cold replicas sooner,
+and keeps the disk's interrupts off the replicas' cores. Those are corrections of the benchmark, and their share of each difference was not measured.
+
+## One replica: 2b23597e
+
+This is the release's bug fixes, before its speed changes. The added checks of tokens and horizons cost no measurable CPU time.
+
+| Case | Build | Query p99, ms | Failed queries | Commit p99 | Replica, us a query | Stolen |
+|---|---|---|---|---|---|---|
+| `client` | 0.5.0 | 498.9, 9.0, 215.3 | 33,883, 0, 0 | 20.6, 11.4, 17.8 | 15.1, 15.4, 15.2 | 2.5, 0.5, 1.6 |
+| | 0.6.0 | 8.3, 7.4, 10.7 | 0 | 8.7, 8.1, 10.7 | 15.4, 15.5, 15.5 | 0.1, 0, 0.4 |
+| `client-lag` | 0.5.0 | 1,000, 7.8, 64.6 | 104,392, 0, 0 | 18.1, 9.8, 11.2 | 17.0, 17.1, 17.1 | 1.7, 0, 0.2 |
+| | 0.6.0 | 18.8, 499.7, 7.4 | 0, 3,721, 0 | 10.0, 22.7, 9.5 | 17.1, 16.8, 17.0 | 0.1, 1.5, 0 |
+| `shared-memory` | 0.5.0 | 6.2, 6.7, 6.3 | 0 | 8.1, 10.1, 8.8 | 8.4, 8.4, 8.3 | 0, 0.3, 0.1 |
+| | 0.6.0 | 6.2, 6.5, 6.6 | 0 | 8.2, 8.8, 8.8 | 8.2, 8.4, 8.4 | 0, 0.1, 0.1 |
+| `shared-memory-lag` | 0.5.0 | 7.4, 7.3, 7.2 | 0 | 11.1, 10.1, 20.6 | 9.6, 9.6, 9.5 | 0.5, 0.2, 0.1 |
+| | 0.6.0 | 7.2, 7.1, 6.9 | 0 | 9.9, 14.8, 9.4 | 9.6, 9.6, 9.5 | 0.1, 0.1, 0 |
+
+The differences follow the stolen time, so none is a gain. No change was made for one replica.
+
+## The fleet: 91e35a77
+
+| Case | Build | Query p99, ms | Failed queries | Commit p99 | Replicas, us a query | Fetches a query | Stolen |
+|---|---|---|---|---|---|---|---|
+| `steps` | 0.5.0 | 43.2, 16.2, 16.3 | 0 | 22.6, 9.3, 9.5 | 768, 818, 817 | 0.01 to 0.03 | 1.3, 0, 0.1 |
+| | 0.6.0 | 18.7, 9.7, 10.2 | 0 | 33.7, 9.6, 9.8 | 985, 1,002, 1,007 | 0.01 | 2.2, 0, 0 |
+| `reports` | 0.5.0 | 122.6, 43.2, 44.5 | 6, 0, 0 | 26.6, 15.4, 16.9 | 794, 874, 878 | 1.3 to 1.6 | 0.1, 0, 0 |
+| | 0.6.0 | 17.6, 18.9, 16.8 | 0 | 9.7, 9.2, 9.0 | 681, 682, 683 | 1.3 | 0 |
+| `replacement` | 0.5.0 | 21.2, 15.0, 16.0 | 0 | 11.4, 9.2, 9.5 | 1,308, 1,281, 1,288 | 0.11 | 0.2, 0, 0 |
+| | 0.6.0 | 9.0, 9.1, 8.8 | 0 | 8.4, 8.5, 8.6 | 1,103, 1,107, 1,106 | 0.09 | 0 |
+| `restart-resp` | 0.5.0 | 1,000 in each | 5,070, 3,930, 3,632 | 77.2, 44.9, 50.5 | 752, 766, 763 | 1.4 | 0 |
+| | 0.6.0 | 620, 453, 462 | 834, 541, 388 | 21.8, 17.2, 20.2 | 714, 727, 716 | 1.5 | 0 |
+| `restart-client` | 0.5.0 | 689, 671, 416 | 795, 646, 22 | 50.4, 23.9, 43.2 | 757, 744, 775 | 1.4 | 0.2, 0, 0 |
+| | 0.6.0 | 323, 335, 281 | 1, 161, 9 | 12.2, 24.8, 13.6 | 694, 680, 688 | 1.4 to 1.5 | 0.1, 0, 0 |
+| `restart-10-cores` | 0.6.0 | 1,000 in each | 7,553, 8,960, 7,454 | 11.1, 11.2, 11.2 | 576, 580, 578 | 2.5 | 0, 0.1, 0 |
+| With `peer_reads=false` | 0.6.0 | 1,000, 1,000, 626 | 6,571, 9,055, 1,013 | 12.6, 11.6, 12.1 | 600, 603, 568 | 3.0 to 3.2 | 0.1, 0.1, 0 |
+
+0.5.0 also failed 7,523 commits in its first `steps`, and 891 in its second `reports`. No other run failed one.
+
+**The changes were chosen on an Intel Xeon machine, where every figure is better.** There `scattered-reports` had a p99 of 9.4 to 9.7 ms and the restart through `resp` failed 64 to 93 queries.
+Both workloads are near the replicas' capacity, so a slightly slower core multiplies them.
+
+## What stands in the way
+
+| Goal | Obstacle | Measurement |
+|---|---|---|
+| No failure in a mass restart | The cores are full for 1.4 s, and a query's timeout is 1 s from before any replica runs | [restart-cpu](restart-cpu.md#the-last-failures) |
+| The same on separate machines | Stolen time, and peers that lose in the first 2 s even on healthy machines | [separate-machines](separate-machines.md#release-060) |
+| Peers lose nothing on 10 cores | Not examined with lag. They still serve a fifth of the misses there | The last two rows above |
+| Joins in 10 ms | 45 us of work for each step, with whole pages between peers | [peer-read-costs](peer-read-costs.md#one-poller-for-each-thread-and-one-worker-for-each-replica) |
+| `client` at its rates in every run | 4% of spare CPU time | The first table |
+
+## Not measured
+
+The overload matrix, although fetches now queue by deadline and [one run of `overload`](restart-cpu.md#the-last-failures) lost a tenth of its queries. Also `fleet-cache`, the SSD tier, `resp` on one replica,
+TLS on one machine, a long lag with the log on a disk, and 0.5.0 under that lag on the same machine.
