@@ -43,7 +43,9 @@ The differences follow the stolen time, so none is a gain. No change was made fo
 0.5.0 also failed 7,523 commits in its first `steps`, and 891 in its second `reports`. No other run failed one.
 
 **The changes were chosen on an Intel Xeon machine, where every figure is better.** There `scattered-reports` had a p99 of 9.4 to 9.7 ms and the restart through `resp` failed 64 to 93 queries.
-Both workloads are near the replicas' capacity, so a slightly slower core multiplies them.
+Both workloads are near the replicas' capacity, so slightly slower cores probably explain the difference.
+
+The README plots the only full run of `restart-resp` at 1710cc74 on the Xeon: 12 failed queries, a commit p99 of 11.4 ms, and no stolen time.
 
 ## What stands in the way
 
@@ -51,7 +53,7 @@ Both workloads are near the replicas' capacity, so a slightly slower core multip
 |---|---|---|
 | No failure in a mass restart | The cores are full for 1.4 s, and a query's timeout is 1 s from before any replica runs | [restart-cpu](restart-cpu.md#the-last-failures) |
 | The same on separate machines | Stolen time, and peers that lose in the first 2 s even on healthy machines | [separate-machines](separate-machines.md#release-060) |
-| Peers lose nothing on 10 cores | Not examined with lag. They still serve a fifth of the misses there | The last two rows above |
+| Peers lose nothing on 10 cores | Not examined with lag. They are still used there, and save a fifth of the fetches | The last two rows above |
 | Joins in 10 ms | 45 us of work for each step, with whole pages between peers | [peer-read-costs](peer-read-costs.md#one-poller-for-each-thread-and-one-worker-for-each-replica) |
 | `client` at its rates in every run | 4% of spare CPU time | The first table |
 
