@@ -50,7 +50,7 @@ The [page sets](page-sets.md) were changed at the same time. Without that, and w
 
 ## Full size
 
-`experiments/long_lag.py` at the commit that bounds the tail's records, on a 32-vCPU AMD EPYC sandbox. Its disk had 79 GB, so **the page nodes were on ext4 and the log on tmpfs.**
+`experiments/long_lag.py` at the commit that bounds the tail's records, on a 32-vCPU AMD EPYC virtual machine. Its disk had 79 GB, so **the page nodes were on ext4 and the log on tmpfs.**
 The earlier figures, 184 and 202 ms and 40 MiB/s, are from [another machine](log-index-on-disk.md), with the log on its disk.
 
 | Stolen cores | Failed queries | Query p99 from 5 s after the restart | Query and commit p99 in the catch-up | Lag at the end | MiB/s |
