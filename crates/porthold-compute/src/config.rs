@@ -20,7 +20,8 @@ const BASELINE_MAP_ENTRIES: usize = 131_072;
 pub enum StartRole {
     /// It does not.
     Replica,
-    /// It does if the last writer had its name, as when a promoted replica restarts.
+    /// It does if the last writer had its name, as when a promoted replica restarts. If that writer is
+    /// active at another address, it does so once the writer stops.
     PrimaryIfLastWriter,
     /// It does if the last writer had its name or no writer is active. It waits up to 1.5 s for a
     /// writer that may have exited to become inactive, and longer during a log election.

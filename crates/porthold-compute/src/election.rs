@@ -30,6 +30,7 @@ pub(crate) enum Condition {
     Closed,
     /// The last writer is inactive, which is enough for failover.
     Vacant,
+    /// The last writer has this compute's name, and is not active at another address.
     LastWriter,
     VacantOrLastWriter,
 }
@@ -145,6 +146,8 @@ pub(crate) struct Elector {
     pub retry_condition: Option<Condition>,
     /// The epoch that an interrupted claim would end. The log may accept that claim at any time.
     claimed_after_epoch: Option<Epoch>,
+    /// Whether the writer had this compute's name at another address. This one takes over if that stops.
+    is_standby: bool,
     /// Durable ids only. A candidate keeps it current, so that a takeover loads few.
     ids: CommitIdTable,
     watch: WriterWatch,
@@ -159,6 +162,7 @@ impl Elector {
                 StartRole::PrimaryIfVacant => Some(Condition::VacantOrLastWriter),
             },
             claimed_after_epoch: None,
+            is_standby: false,
             ids: CommitIdTable::new(shared.config.remembered_commit_ids),
             shared,
             requests,
@@ -180,6 +184,7 @@ impl Elector {
                     self.wait_for_trigger().await
                 }
             };
+            self.is_standby = false;
             if shared.config.cache.preallocate {
                 self.ids.preallocate();
             }
@@ -212,6 +217,19 @@ impl Elector {
                 is_status_stale = matches!(outcome, Err(Error::Timeout { .. }));
                 continue;
             }
+            if matches!(condition, Condition::LastWriter | Condition::VacantOrLastWriter)
+                && matches!(error, Error::ReadOnly { .. })
+                && let Some(writer) = shared.monitor.get_last_status().writer
+                && writer.name == shared.config.identity.name
+                && writer.address != shared.config.identity.address
+            {
+                tracing::warn!(
+                    primary_address = writer.address,
+                    "the primary has this node's name, so this node is a replica until that one stops"
+                );
+                self.is_standby = true;
+                self.watch.has_seen_writer = true;
+            }
             if !shared.is_candidate.load(Ordering::Relaxed)
                 && matches!(error, Error::ReadOnly { .. })
             {
@@ -238,6 +256,7 @@ impl Elector {
                     RoleChange::Promote(condition) => return (condition, Some(request)),
                     RoleChange::Resign(_) => {
                         self.claimed_after_epoch = None;
+                        self.is_standby = false;
                         request.answer(Ok(()));
                     }
                 },
@@ -246,8 +265,11 @@ impl Elector {
                     self.claimed_after_epoch = None;
                     return (*self.retry_condition.insert(Condition::LastWriter), None);
                 }
-                () = self.watch.wait_for_vacancy(shared), if is_candidate => {
-                    return (Condition::Vacant, None);
+                () = self.watch.wait_for_vacancy(shared), if is_candidate || self.is_standby => {
+                    if is_candidate {
+                        return (Condition::Vacant, None);
+                    }
+                    return (*self.retry_condition.insert(Condition::LastWriter), None);
                 }
                 never = follow_commit_ids(&mut self.ids, shared), if is_candidate => match never {},
             }
@@ -266,7 +288,9 @@ impl Elector {
         let refuse =
             |status: LogStatus| Error::ReadOnly { primary: status.get_primary_address().cloned() };
         let check_condition = |status: LogStatus| {
-            let is_last = status.writer.as_ref().is_some_and(|last| last.name == identity.name);
+            let is_last = status.writer.as_ref().is_some_and(|last| {
+                last == identity || (last.name == identity.name && !status.is_writer_active)
+            });
             let is_allowed = match condition {
                 Condition::Always => true,
                 Condition::Closed => !status.is_writer_active && !status.is_writer_silent,

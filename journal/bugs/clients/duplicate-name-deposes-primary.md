@@ -1,0 +1,8 @@
+# A compute with the primary's name deposed it
+
+- **Found by:** a tester of operations.
+- **Symptom:** A second compute named `primary`, at another address, fenced the running one. Forwarded commits failed, and after it stopped there was no primary.
+- **Cause:** The check for a restart of the last writer compared only names.
+- **Fix:** A writer that is active at another address is not this compute. The newcomer logs a warning, serves as a replica, and takes over when that writer stops. So a container that starts before its predecessor stops still becomes the primary.
+- **Test:** `duplicate_name_deposes_primary`.
+- **Cost:** A primary that moves to a new address waits until the log finds the old writer inactive.
