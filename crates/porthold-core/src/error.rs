@@ -66,8 +66,8 @@ pub enum Error {
     /// The commit may or may not be durable. Resend the same id to settle it.
     #[error("UNKNOWN {0}")]
     Unknown(String),
-    /// The commit's id is too old to check. This attempt did not run, an earlier one may have
-    /// committed, and resending does not settle it.
+    /// The commit's id is too old to check, or its resend is invalid. This attempt did not run, an
+    /// earlier one may have committed, and resending does not settle it.
     #[error("EXPIRED {0}")]
     Expired(String),
     /// The log is no longer the history that this process has read. Discard everything that was

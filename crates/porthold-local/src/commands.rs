@@ -24,7 +24,7 @@ impl Reader {
     /// |---|---|
     /// | [`Error::Conflict`] | A check failed. This id never commits |
     /// | [`Error::Unknown`] | Open. Pass the same `commit` again |
-    /// | [`Error::Expired`] | Open, and the id is too old to settle. Read the data |
+    /// | [`Error::Expired`] | Open, and no resend settles it: the id is too old, or the request is invalid. Read the data |
     /// | [`Error::TooOld`] | Not committed. A restore has lost commits that `session` saw, or an LSN of `commit` |
     /// | Any other | No attempt of this `commit` has committed, or will. It may be passed again |
     pub fn commit(&mut self, session: &Session, commit: &mut Commit) -> Result<Lsn> {

@@ -14,6 +14,9 @@ use tokio::net::TcpStream;
 use self::fork::CloseOnFork;
 use crate::TrafficGuard;
 
+/// At the minimum retransmission timeout of 200 ms, this many take 3 s.
+const BROKEN_PATH_RETRANSMISSION_COUNT: u8 = 4;
+
 /// A connected socket on which a write after the peer's close fails without `SIGPIPE`, whose
 /// default action would kill a process that embeds the library.
 #[derive(Debug)]
@@ -40,6 +43,12 @@ impl Socket {
             return SockRef::from(&self.stream).local_addr().is_ok_and(|address| address.is_unix());
         };
         peer.ip().is_loopback() || peer.ip() == local.ip()
+    }
+
+    /// Returns whether TCP's exponential backoff has reached seconds, as in a partition. A new connection
+    /// then recovers sooner. A slow link and a peer that reads slowly both keep acknowledging.
+    pub fn is_path_broken(&self) -> bool {
+        self.traffic.count_unanswered_retransmissions() >= BROKEN_PATH_RETRANSMISSION_COUNT
     }
 
     /// Registers a duplicate of the descriptor with the calling thread's runtime, and closes the

@@ -86,6 +86,11 @@ impl TrafficGuard {
         length > 1 && read_tcp_info(self.0).is_some_and(|info| info.tcpi_state != TCP_CLOSE)
     }
 
+    /// Returns how many consecutive retransmissions or window probes the peer has not acknowledged.
+    pub(crate) fn count_unanswered_retransmissions(&self) -> u8 {
+        read_tcp_info(self.0).map_or(0, |info| info.tcpi_retransmits.max(info.tcpi_probes))
+    }
+
     /// Continues with `duplicate`, another descriptor of the same socket.
     pub(crate) fn replace_descriptor(&mut self, duplicate: &impl AsRawFd) {
         let open_sockets = &mut REGISTRY.lock().open_sockets;

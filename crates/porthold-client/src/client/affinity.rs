@@ -9,12 +9,13 @@ use futures::future::poll_fn;
 use porthold_core::{Error, Lsn, PageId};
 use porthold_routing::ErrorClass;
 use porthold_routing::ownership::{Answer, FailureCause, StepPlan, StepTarget};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::attempt::{Attempt, Read};
 use super::call::{Route, describe_no_reply};
 use super::query::Position;
 use super::state::{Response, Shared, State};
+use super::timer::run_until;
 
 /// When an unanswered read is first checked for a stalled replica. Each further interval doubles.
 const FIRST_CHECK_DELAY: Duration = Duration::from_millis(5);
@@ -192,7 +193,7 @@ impl Shared {
         let deadline = read.expires_at;
         let check_delay = if is_routed { FIRST_CHECK_DELAY } else { UNROUTED_CHECK_DELAY };
         let check_at = deadline.min(sent_at + check_delay);
-        if let Ok(response) = timeout_at(check_at, &mut attempt.response).await {
+        if let Some(response) = run_until(check_at, &mut attempt.response).await {
             return Outcome { node_index: attempt.node_index, token: attempt.token, response };
         }
         // The box keeps the future of every read small.
@@ -235,7 +236,7 @@ impl Shared {
             checked_at = now;
             check_delay *= 2;
             let check_at = deadline.min(now + check_delay);
-            if let Ok(outcome) = timeout_at(check_at, self.wait_for_outcome(&mut hedged)).await {
+            if let Some(outcome) = run_until(check_at, self.wait_for_outcome(&mut hedged)).await {
                 return outcome;
             }
         }

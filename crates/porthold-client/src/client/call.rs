@@ -10,10 +10,11 @@ use porthold_core::{Error, Lsn, Result};
 use porthold_protocol::resp::RespBuffer;
 use porthold_routing::ErrorClass;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
+use tokio::time::Instant;
 
 use super::link::REPLY_GRACE;
 use super::state::{Caller, Request, RequestKind, Response, Shared, State, WINDOW_PERMITS};
+use super::timer::{Timer, run_until, sleep_until};
 
 const BYTES_PER_PERMIT: usize = 16 << 10;
 const WINDOW_FULL: Error = Error::Overloaded { retry_after_ms: 100 };
@@ -115,8 +116,8 @@ impl Shared {
             None => {
                 let wait_end = compute_window_deadline(Instant::now(), deadline);
                 window_deadline = Some(wait_end);
-                let slot = timeout_at(wait_end, self.resend_limit.acquire_slot()).await;
-                slot.map_err(|_| WINDOW_FULL)?
+                let slot = run_until(wait_end, self.resend_limit.acquire_slot()).await;
+                slot.ok_or(WINDOW_FULL)?
             }
         };
         let permit_count = count_permits(request_bytes);
@@ -160,7 +161,7 @@ impl Shared {
                     let slots = commit_slots.acquire_many(route.count_commit_slots()).await.ok()?;
                     Some([slots, window.acquire_many(permit_count).await.ok()?])
                 };
-                let Ok(Some(permits)) = timeout_at(wait_end, acquire).await else {
+                let Some(Some(permits)) = run_until(wait_end, acquire).await else {
                     return Some(Err(WINDOW_FULL));
                 };
                 permits.into_iter().for_each(SemaphorePermit::forget);
@@ -316,7 +317,7 @@ impl<'a> Reservation<'a> {
         drop(guard);
         link_waker.into_iter().for_each(std::task::Waker::wake);
         let timer =
-            shared.is_called_from_other_runtime().then(|| Box::pin(sleep_until(expires_at)));
+            shared.is_called_outside_own_runtime().then(|| Box::pin(sleep_until(expires_at)));
         PendingResponse { shared, node_index, tag: Some(tag), timer }
     }
 }
@@ -347,9 +348,9 @@ pub(super) struct PendingResponse<'a> {
     node_index: usize,
     /// `None` once resolved.
     tag: Option<u64>,
-    /// Set for a caller on another runtime. The node's task enforces the expiry only while the
+    /// Set for a caller on another executor. The node's task enforces the expiry only while the
     /// client's own runtime is driven.
-    timer: Option<Pin<Box<Sleep>>>,
+    timer: Option<Pin<Box<Timer>>>,
 }
 
 impl PendingResponse<'_> {

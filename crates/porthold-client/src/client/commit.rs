@@ -253,7 +253,11 @@ pub(super) fn follow_primary(shared: &Shared, node_index: usize, error: &Error) 
                 shared.route_changes.notify_waiters();
             }
         }
-        Error::Timeout { .. } | Error::Unavailable(_) | Error::Unknown(_) => {
+        // A primary that is cut off from the log fills its queue, and then refuses commits at once.
+        Error::Overloaded { .. }
+        | Error::Timeout { .. }
+        | Error::Unavailable(_)
+        | Error::Unknown(_) => {
             shared.primary_requests.notify_one();
         }
         _ => {}
@@ -273,7 +277,7 @@ impl Client {
     /// |---|---|
     /// | [`Error::Conflict`] | A check failed. This id never commits |
     /// | [`Error::Unknown`] | Open. Pass the same `commit` again |
-    /// | [`Error::Expired`] | Open, and the id is too old to settle. Read the data |
+    /// | [`Error::Expired`] | Open, and no resend settles it: the id is too old, or the request is invalid. Read the data |
     /// | [`Error::TooOld`] | Not committed. A restore has lost commits that `session` saw, or an LSN of `commit` |
     /// | Any other | No attempt of this `commit` has committed, or will. It may be passed again |
     pub async fn commit(&self, session: &Session, commit: &mut Commit) -> Result<Lsn> {

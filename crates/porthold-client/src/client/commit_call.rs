@@ -58,6 +58,14 @@ impl CommitCall {
         {
             session.advance_token(lsn);
         }
-        commit.resolve_outcome(result)
+        match result {
+            // The same request would get the same error, so `Unknown` would make its caller resend forever.
+            Err(error @ Error::Invalid(_)) if !commit.open_tokens.is_empty() => {
+                Err(Error::Expired(format!(
+                    "an earlier attempt may have committed, and this request cannot settle it: {error}"
+                )))
+            }
+            result => commit.resolve_outcome(result),
+        }
     }
 }

@@ -25,6 +25,8 @@ const LIMIT_INCREMENT: f64 = 2.0;
 /// Its window is large enough to shrink, and a pause after every stall would build a backlog.
 const HIGH_RATE_REPLY_COUNT: u32 = 64;
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer time between two replies uses only this much of that exemption, so it outlasts any stall.
+const MAX_COUNTED_REPLY_GAP: Duration = Duration::from_millis(100);
 
 /// Returns half of the correction for `delay`, since the next heartbeat waits behind the same commits.
 fn compute_limit_factor(delay: Duration) -> f64 {
@@ -47,7 +49,9 @@ pub(super) struct CommitWindow {
     /// The replies since `counted_since`.
     reply_count: u32,
     counted_since: Instant,
-    high_rate_until: Instant,
+    replied_at: Instant,
+    /// What remains of the exemption from the backoff.
+    exemption_time: Duration,
 }
 
 impl CommitWindow {
@@ -61,7 +65,8 @@ impl CommitWindow {
             backoff: Backoff::new(now),
             reply_count: 0,
             counted_since: now,
-            high_rate_until: now,
+            replied_at: now,
+            exemption_time: Duration::ZERO,
         }
     }
 
@@ -75,10 +80,13 @@ impl CommitWindow {
     pub fn record_reply(&mut self, sent_at: Instant, now: Instant) {
         self.release_slot();
         self.backoff.record_reply(sent_at);
+        let reply_gap = MAX_COUNTED_REPLY_GAP.min(now - self.replied_at);
+        self.exemption_time = self.exemption_time.saturating_sub(reply_gap);
+        self.replied_at = now;
         self.reply_count += 1;
         if self.reply_count == HIGH_RATE_REPLY_COUNT {
             if now - self.counted_since <= RATE_INTERVAL {
-                self.high_rate_until = now + RATE_INTERVAL;
+                self.exemption_time = RATE_INTERVAL;
                 self.backoff = Backoff::new(now);
             }
             self.reply_count = 0;
@@ -122,7 +130,9 @@ impl CommitWindow {
         now: Instant,
     ) {
         let Some(sent_at) = *slot_sent_at else { return };
-        if now >= self.high_rate_until && heartbeat.sent_at >= sent_at && heartbeat.has_queued(now)
+        if self.exemption_time.is_zero()
+            && heartbeat.sent_at >= sent_at
+            && heartbeat.has_queued(now)
         {
             self.backoff.record_late_commit(sent_at, now);
         }

@@ -102,9 +102,20 @@ fn a_stall_does_not_pause_a_client_with_a_high_rate() {
     assert_eq!(sender.count_free_slots(), 4096 - 1000);
 }
 
-/// A known issue: see `journal/bugs/clients/long-stall-pauses-busy-client.md`.
 #[test]
-#[should_panic(expected = "the client is still paused")]
+fn a_client_whose_rate_has_fallen_pauses_again() {
+    let mut sender = Sender::new();
+    sender.send_commits(100);
+    (0..100).for_each(|_| sender.window.record_reply(sender.now, sender.now));
+    for _ in 0..10 {
+        assert!(!sender.window.backoff.is_active);
+        sender.send_late_commit(QUEUED_LATENCY);
+    }
+    sender.send_late_commit(QUEUED_LATENCY);
+    assert!(sender.window.backoff.is_active);
+}
+
+#[test]
 fn a_client_with_a_high_rate_resumes_after_a_long_stall() {
     let mut sender = Sender::new();
     sender.send_commits(100);

@@ -8,7 +8,7 @@ use porthold_core::{DatabaseIdentity, Error, Result};
 use porthold_protocol::resp::{Reply, RespBuffer, parse_reply};
 use porthold_routing::{EndpointSet, ErrorClass};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::call::Route;
 use super::handshake::{Handshake, convert_error, parse_info_field};
@@ -109,19 +109,23 @@ async fn ask_seed(
 
 /// Refreshes the members periodically and after the loss of a replica, and looks for the primary whenever a commit asks for that.
 pub(super) async fn run_discovery(shared: Arc<Shared>) {
+    let mut refresh_at = Instant::now() + REFRESH_INTERVAL;
     loop {
         let is_search_requested = tokio::select! {
             biased;
             () = shared.primary_requests.notified() => true,
-            _ = timeout(REFRESH_INTERVAL, wait_for_lost_replica(&shared)) => false,
+            _ = timeout_at(refresh_at, wait_for_lost_replica(&shared)) => false,
         };
         // A deposed primary may not know of its successor.
         let failed_index = shared.state.lock().primary_index;
         let route = Route::Any { preferred_index: None, failed_index };
-        if !is_search_requested {
-            refresh_members(&shared, route).await;
-        } else if shared.state.lock().has_node_to_search() {
+        let now = Instant::now();
+        if is_search_requested && shared.state.lock().has_node_to_search() {
+            refresh_at = now + REFRESH_INTERVAL;
             search_primary(&shared, route).await;
+        } else if !is_search_requested || now >= refresh_at {
+            refresh_at = now + REFRESH_INTERVAL;
+            refresh_members(&shared, route).await;
         }
         sleep(SEARCH_INTERVAL).await;
         let state = shared.state.lock();

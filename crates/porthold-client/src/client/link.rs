@@ -34,7 +34,7 @@ pub(super) const REPLY_GRACE: Duration = Duration::from_millis(50);
 /// The time for which it may be queued behind a transfer does not count.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(5);
 /// A heartbeat cannot pass a commit on its connection. Silence may last this much longer for each
-/// 16 KiB of waiting commits.
+/// 16 KiB of waiting commits, unless TCP gets no acknowledgement.
 const UPLOAD_TIME_PER_PERMIT: Duration = Duration::from_millis(250);
 /// Silence may last this much longer on a congested link. A TLS handshake costs it as much as ten commits.
 const CONGESTED_SILENCE_TIME: Duration = Duration::from_secs(8);
@@ -402,6 +402,9 @@ impl<'a> Link<'a> {
             } else {
                 self.queued_at = now;
             }
+        }
+        if self.lost_at.is_some() && self.sockets.iter_mut().any(Socket::is_path_broken) {
+            upload_time = Duration::ZERO;
         }
         let mut extra_time = upload_time;
         if node.commit_window.backoff.is_active && self.heartbeat.has_answer_queued() {

@@ -23,6 +23,7 @@ mod resend_limit;
 mod rotation;
 mod socket;
 mod state;
+mod timer;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -113,7 +114,8 @@ pub struct ClientStatistics {
 ///
 /// It is `Send` and `Sync`, and clones share its connections, which close when the last clone is
 /// dropped. It is fastest with one instance for each thread, on a current-thread runtime. Its tasks
-/// run on the Tokio runtime that created it. While that is not driven, calls from another time out.
+/// run on the Tokio runtime that created it. Any executor may poll its calls, which time out
+/// while that runtime is not driven.
 #[derive(Clone)]
 pub struct Client {
     shared: Arc<Shared>,
@@ -201,7 +203,7 @@ impl Client {
             if let Some(result) = self.shared.state.lock().check_connected(deadline) {
                 return result;
             }
-            let _ = tokio::time::timeout_at(deadline, change).await;
+            timer::run_until(deadline, change).await;
         }
     }
 

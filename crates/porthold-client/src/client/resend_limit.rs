@@ -6,9 +6,10 @@
 use parking_lot::Mutex;
 use porthold_core::Error;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Duration, Instant, sleep_until};
+use tokio::time::{Duration, Instant};
 
 use super::state::{Response, WINDOW_PERMITS};
+use super::timer::sleep_until;
 
 const MAX_LIMIT: usize = WINDOW_PERMITS as usize;
 /// After a refusal at the limit of one, the next resend waits for this long.

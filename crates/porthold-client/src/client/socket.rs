@@ -76,6 +76,10 @@ impl Socket {
         self.unanswered_probe_count > 0
     }
 
+    pub fn is_path_broken(&mut self) -> bool {
+        self.stream.get_socket_mut().is_path_broken()
+    }
+
     pub fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while self.written_bytes < self.output.len() {
             let rest = &self.output[self.written_bytes..];

@@ -152,10 +152,10 @@ impl Shared {
         self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
     }
 
-    /// Returns whether the caller is on a runtime other than that of the client's tasks.
+    /// Returns whether the caller is outside the runtime of the client's tasks.
     #[inline]
-    pub fn is_called_from_other_runtime(&self) -> bool {
-        Handle::try_current().is_ok_and(|runtime| runtime.id() != self.runtime.id())
+    pub fn is_called_outside_own_runtime(&self) -> bool {
+        !Handle::try_current().is_ok_and(|runtime| runtime.id() == self.runtime.id())
     }
 
     /// Starts to connect to a new node, and returns its index.

@@ -57,8 +57,11 @@ async fn reports_a_plain_failure_only_if_no_attempt_can_have_committed() {
             commit_with_replies(&mut commit, &["", refusal]).await,
             commit_with_replies(&mut commit, &[refusal]).await,
         ] {
-            let is_open = matches!(&result, Err(Error::Unknown(it)) if it.ends_with(&refusal[1..]));
-            assert!(is_open, "{result:?}");
+            let text = match (result, refusal.starts_with("-ERR")) {
+                (Err(Error::Expired(text)), true) | (Err(Error::Unknown(text)), false) => text,
+                (result, _) => panic!("refusal={refusal} result={result:?}"),
+            };
+            assert!(text.ends_with(&refusal[1..]), "{text}");
         }
     }
 }
@@ -75,7 +78,7 @@ async fn a_cancelled_or_unanswered_commit_stays_open() {
     let deadline = Deadline::now() + Duration::from_millis(500);
     for result in [
         client.commit_until(&session, &mut unanswered, deadline).await,
-        commit_with_replies(&mut cancelled, &["-ERR page=7"]).await,
+        commit_with_replies(&mut cancelled, &["-NOAUTH the token is wrong"]).await,
     ] {
         assert!(matches!(result, Err(Error::Unknown(_))), "{result:?}");
     }

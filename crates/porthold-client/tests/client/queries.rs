@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use futures::executor::block_on;
 use futures::future::join_all;
-use porthold_client::{Client, Deadline, Error, Lsn, PageId, Pages, Session, Slice};
+use porthold_client::{Client, Commit, Deadline, Error, Lsn, PageId, Pages, Session, Slice};
 use tokio::join;
 use tokio::runtime::Builder;
 use tokio::time::timeout;
@@ -141,6 +142,28 @@ async fn a_reply_after_a_timeout_or_a_cancellation_reaches_no_other_call() {
     });
     assert_eq!((result.unwrap().get_slice(0).bytes, session.get_token()), (&b"a"[..], Lsn(0)));
     assert_eq!(client.get_statistics().discarded_reply_count, 2);
+}
+
+#[test]
+fn calls_outside_a_runtime_time_out_while_that_of_the_client_is_idle_or_dropped() {
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let cluster = runtime.block_on(MockCluster::start(3));
+    let client = runtime.block_on(cluster.connect_client());
+    let run_calls = || {
+        let session = Session::default();
+        let mut query = client.start_query(&session).with_key(PageId(7));
+        query.set_deadline(Deadline::now() + Duration::from_millis(100));
+        let read_error = block_on(query.read(SLICES)).unwrap_err();
+        assert!(
+            matches!(read_error, Error::Timeout { .. } | Error::Unavailable(_)),
+            "{read_error}"
+        );
+        let deadline = Deadline::now() + Duration::from_millis(100);
+        block_on(client.commit_until(&session, &mut Commit::new(), deadline)).unwrap_err();
+    };
+    run_calls();
+    drop(runtime);
+    run_calls();
 }
 
 #[test]

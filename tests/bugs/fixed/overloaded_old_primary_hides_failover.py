@@ -6,7 +6,7 @@ fails every commit until its next periodic refresh, up to 5 s later, although it
 successor. The control has no other load, so the client's commit is late, and it follows the failover.
 """
 
-# trigger: depends on timing
+# cores: 2
 import contextlib
 import itertools
 import subprocess
