@@ -61,3 +61,16 @@ The README plots the only full run of `restart-resp` at 1710cc74 on the Xeon: 12
 
 The overload matrix, although fetches now queue by deadline and [one run of `overload`](restart-cpu.md#the-last-failures) lost a tenth of its queries. Also `fleet-cache`, the SSD tier, `resp` on one replica,
 TLS on one machine, a long lag with the log on a disk, and 0.5.0 under that lag on the same machine.
+
+## With the deadline order
+
+Commit 1710cc74 alternated with b0706209 on a quiet AMD EPYC machine, three runs each. These replace the figures of 91e35a77 and 2b23597e in the manual. No answer was wrong.
+
+| Case | Commit | Failed queries | Commit p99, ms | Query p99 from 5 s on, ms | Cores withheld |
+|---|---|---|---|---|---|
+| `restart-resp` | 1710cc74 | 258, 353, 1,690 | 19.4, 21.9, 23.1 | 14, 13, 11 | 0.3, 0.1, 0 |
+| | b0706209 | 11,631, 10,545, 5,645 | 57.2, 23.7, 40.4 | 19, 12, 13 | 0.8, 0, 0 |
+| `restart-client` | 1710cc74 | 0, 0, 1 | 18.0, 16.4, 18.1 | 11, 10, 10 | |
+| | b0706209 | 425, 137, 34 | 50.8, 42.2, 24.3 | 12, 10, 11 | |
+
+At 250,000 queries/s through the client library, query p99 was 7.7, 7.4 and 7.4 ms, at 15.4 to 15.5 us a query. On b0706209 it was 16.3 (with 0.4 core withheld), 7.5 and 7.4 ms.
