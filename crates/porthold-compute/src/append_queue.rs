@@ -166,22 +166,47 @@ impl AppendQueue {
         if !self.has_unsent_batch()
             || self.batches.back().is_some_and(|batch| batch.bytes.len() >= MAX_BATCH_BYTES)
         {
-            self.batches.push_back(Batch {
-                queued_at: Instant::now(),
-                preceding_bytes: self.get_bytes_in_flight() as u64,
-                end_lsn: self.end_lsn,
-                bytes: Vec::with_capacity(2 * self.last_batch_bytes),
-                sent_bytes: Bytes::new(),
-                pages: Vec::with_capacity(self.last_batch_bytes.min(1 << 16) / 16),
-                has_discards: false,
-                replies: Vec::new(),
-                is_durable: Arc::default(),
-            });
+            self.open_batch();
         }
         let batch = self.batches.back_mut().expect("an open batch exists");
         self.end_lsn.0 += encode(batch) as u64;
         batch.end_lsn = self.end_lsn;
         Durability { lsn: self.end_lsn, is_durable: Some(batch.is_durable.clone()) }
+    }
+
+    /// Adds `record`, and has `describe` add its pages to the batch. A large one is not copied.
+    pub fn push_encoded_record(
+        &mut self,
+        record: Vec<u8>,
+        describe: impl FnOnce(&mut Batch),
+    ) -> Durability {
+        let (length, is_large) = (record.len(), record.len() >= MAX_BATCH_BYTES);
+        if is_large {
+            self.open_batch();
+        }
+        self.push_record(|batch| {
+            describe(batch);
+            if is_large {
+                batch.bytes = record;
+            } else {
+                batch.bytes.extend_from_slice(&record);
+            }
+            length
+        })
+    }
+
+    fn open_batch(&mut self) {
+        self.batches.push_back(Batch {
+            queued_at: Instant::now(),
+            preceding_bytes: self.get_bytes_in_flight() as u64,
+            end_lsn: self.end_lsn,
+            bytes: Vec::with_capacity(2 * self.last_batch_bytes),
+            sent_bytes: Bytes::new(),
+            pages: Vec::with_capacity(self.last_batch_bytes.min(1 << 16) / 16),
+            has_discards: false,
+            replies: Vec::new(),
+            is_durable: Arc::default(),
+        });
     }
 
     /// Has `sender` answered once the last record, which ends at `lsn`, is durable.

@@ -115,7 +115,7 @@ impl ChangeSet {
         entry
     }
 
-    /// Adds a write to a working set, which takes no [`Self::add_patch`].
+    /// Adds a write to a working set, which takes no [`Self::take_patches`].
     pub fn add_write(&mut self, page: PageId, offset: usize, bytes: &[u8], version: u64) {
         let entry = self.get_entry(page);
         entry.write_count += 1;
@@ -130,11 +130,21 @@ impl ChangeSet {
         entry.version = version;
     }
 
-    /// Adds a commit's patch to an overlay.
-    pub fn add_patch(&mut self, page: PageId, patch: PatchView<'_>, version: u64) {
-        let entry = self.get_entry(page);
-        entry.fold_patch(patch);
-        entry.version = version;
+    /// Moves a working set's patches into an overlay, after [`Self::list_patches`] has joined them.
+    /// The patch of a page that has no other change is not copied.
+    pub fn take_patches(&mut self, working_set: &mut Self, version: u64) {
+        for (&page, PageEntry { patch, .. }) in &mut working_set.entries {
+            if patch.view().runs().next().is_none() {
+                continue;
+            }
+            let entry = self.get_entry(page);
+            if entry.version == 0 {
+                std::mem::swap(&mut entry.patch, patch);
+            } else {
+                entry.fold_patch(patch.view());
+            }
+            entry.version = version;
+        }
     }
 
     /// Adds a discard, which precedes the page changes that have the same `version`.
@@ -278,7 +288,13 @@ mod tests {
             let written = choose_range(if version % 50 == 0 { 1000 } else { 24 });
             expected[written.clone()].fill(version as u8);
             patch.write(written.start, &expected[written]);
-            overlay.add_patch(page, patch.view(), version);
+            let mut working_set = ChangeSet::default();
+            working_set.get_entry(page).patch = patch;
+            // A commit lists no patch that only zeroes its page.
+            if working_set.get_entry(page).patch.view().is_zeroing() {
+                overlay.add_discard(PageRange { first: page, count: 1 }, version);
+            }
+            overlay.take_patches(&mut working_set, version);
             for range in [choose_range(600), 0..PAGE_SIZE] {
                 let mut actual = base[range.clone()].to_vec();
                 overlay.get_entry(page).apply_to_slice(range.start, &mut actual);

@@ -74,6 +74,6 @@ pub use porthold_ssd::{SSD_SOURCE_NAME, SsdConfig};
 pub use snapshot::Position;
 pub use transaction::{Operation, Transaction, create_commit_id, hash_commit_id};
 pub use write_lock::{
-    LockEvent, LockSession, MAX_GRANT_RECORD_BYTES, MAX_LOCK_WAITER_COUNT, RecordCursor,
-    SequencedRecord,
+    LockEvent, LockSession, LockedRecord, MAX_GRANT_RECORD_BYTES, MAX_LOCK_WAITER_COUNT,
+    RecordBuilder, RecordCursor, SequencedRecord,
 };

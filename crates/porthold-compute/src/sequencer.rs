@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use porthold_core::{
     CommitIdEntry, CommitIdSearch, DatedIdSearch, Deadline, Epoch, Error, IdAge, LogWriter, Lsn,
-    LsnGaps, MAX_RECORD_BYTES, Outcome, PageId, Result, Retention, encode_outcome,
-    encode_retention, measure_commit,
+    LsnGaps, MAX_RECORD_BYTES, Outcome, PageId, PageRange, PatchView, Result, Retention,
+    encode_outcome, encode_retention, measure_commit,
 };
 use smallvec::SmallVec;
 
@@ -106,9 +106,9 @@ pub(crate) struct Sequencer {
     pub commit_count: u64,
     /// A gap starts an epoch, so these do not change.
     gaps: LsnGaps,
-    overlay: ChangeSet,
+    pub overlay: ChangeSet,
     /// The changes of the commit being evaluated. Empty between calls.
-    pub working_set: ChangeSet,
+    working_set: ChangeSet,
 }
 
 impl Sequencer {
@@ -424,34 +424,42 @@ impl Sequencer {
         Ok(())
     }
 
-    pub fn append_working_set(&mut self, outcome: Outcome) -> Result<Durability> {
+    fn append_working_set(&mut self, outcome: Outcome) -> Result<Durability> {
         let discards = self.working_set.resolve_discards();
         let patches: SmallVec<[_; 8]> = self.working_set.list_patches().collect();
-        let record_bytes =
-            measure_commit(outcome, &discards, patches.iter().map(|&(_, patch)| patch));
-        if record_bytes > MAX_RECORD_BYTES {
-            return Err(Error::Invalid(format!(
-                "the commit's record has {record_bytes} bytes, over the limit of {MAX_RECORD_BYTES}"
-            )));
-        }
+        let record_bytes = measure_record(outcome, &discards, &patches)?;
         let durability = self.queue.push_record(|batch| {
             batch.pages.extend(patches.iter().map(|&(page, _)| page));
             batch.has_discards |= !discards.is_empty();
             batch.bytes.reserve(record_bytes);
-            let length =
-                encode_outcome(&mut batch.bytes, outcome, &discards, patches.iter().copied());
+            let length = encode_outcome(&mut batch.bytes, outcome, &discards, patches);
             debug_assert_eq!(length, record_bytes);
             length
         });
-        let lsn = durability.lsn;
-        for range in discards {
-            self.overlay.add_discard(range, lsn.0);
-        }
-        for (page, patch) in patches {
-            self.overlay.add_patch(page, patch, lsn.0);
-        }
-        self.ids.insert_entry(CommitIdEntry { outcome, lsn });
-        self.commit_count += 1;
+        self.record_outcome(outcome, &discards, durability.lsn);
+        self.overlay.take_patches(&mut self.working_set, durability.lsn.0);
         Ok(durability)
     }
+
+    /// Accounts for the commit record that ends at `lsn`. Its patches must follow.
+    pub fn record_outcome(&mut self, outcome: Outcome, discards: &[PageRange], lsn: Lsn) {
+        discards.iter().for_each(|&range| self.overlay.add_discard(range, lsn.0));
+        self.ids.insert_entry(CommitIdEntry { outcome, lsn });
+        self.commit_count += 1;
+    }
+}
+
+/// Returns the length of a commit's record, or fails if that exceeds the limit.
+pub(crate) fn measure_record(
+    outcome: Outcome,
+    discards: &[PageRange],
+    patches: &[(PageId, PatchView<'_>)],
+) -> Result<usize> {
+    let record_bytes = measure_commit(outcome, discards, patches.iter().map(|&(_, patch)| patch));
+    if record_bytes > MAX_RECORD_BYTES {
+        return Err(Error::Invalid(format!(
+            "the commit's record has {record_bytes} bytes, over the limit of {MAX_RECORD_BYTES}"
+        )));
+    }
+    Ok(record_bytes)
 }

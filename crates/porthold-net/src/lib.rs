@@ -43,8 +43,8 @@ pub use listener::{
 pub use memory::{MAX_SMALL_REPLY_BYTES, MemoryAccount, MemoryCharge, MemoryLimits};
 pub use negotiation::{OUTDATED_CONNECTIONS_METRIC, VersionMismatch};
 pub use polling::PollingTrigger;
-pub use server::{get_connection_id, require_write_access};
-pub use socket::Socket;
+pub use server::{get_connection_id, get_input_counter, require_write_access};
+pub use socket::{InputCounter, Socket};
 pub use stream::{Stream, configure_socket, convert_unix_stream};
 pub use timer::{LazyTimer, Timer};
 pub use tls::{TlsSession, TlsStream};

@@ -34,7 +34,7 @@ use crate::negotiation::negotiate_version;
 use crate::transport::{MAX_FRAME_BYTES, WINDOW_BYTES};
 use crate::{
     Access, ConnectionLimits, ConnectionPermit, ConnectionTable, Credentials, DescriptorBudget,
-    Listener, MemoryLimits, PeerKind, TrafficClass, Transport, Workers,
+    InputCounter, Listener, MemoryLimits, PeerKind, TrafficClass, Transport, Workers,
 };
 use porthold_protocol::wire::clock_server::ClockServer;
 use porthold_protocol::wire::encode_status;
@@ -143,6 +143,11 @@ pub fn require_write_access<T>(request: &Request<T>) -> Result<(), Status> {
 /// Returns the number on its port of the connection on which [`Transport::serve`] accepted a call.
 pub fn get_connection_id<T>(request: &Request<T>) -> Option<u64> {
     request.extensions().get().map(|&ConnectionId(id)| id)
+}
+
+/// Returns the counter of the connection on which [`Transport::serve`] accepted a call.
+pub fn get_input_counter<T>(request: &Request<T>) -> InputCounter {
+    request.extensions().get().cloned().unwrap_or_default()
 }
 
 impl Transport {
@@ -263,7 +268,8 @@ impl Transport {
         socket: std::net::TcpStream,
         permit: ConnectionPermit,
     ) -> io::Result<(PeerStream, TrafficClass)> {
-        let stream = self.credentials().accept(TcpStream::from_std(socket)?, &permit).await?;
+        let mut stream = self.credentials().accept(TcpStream::from_std(socket)?, &permit).await?;
+        stream.get_socket_mut().input_counter = Some(permit.input_counter.clone());
         let permit = Arc::new(permit);
         let mut stream = PeerStream::new(stream, self.isolation, Some(permit.clone()));
         stream.limit_unsent_bytes(MAX_UNSENT_BYTES)?;
@@ -335,6 +341,7 @@ fn admit_call(
     let extensions = request.extensions_mut();
     extensions.insert(access);
     extensions.insert(account);
+    extensions.insert(permit.input_counter.clone());
     extensions.insert(ConnectionId(permit.get_id()));
     Ok(())
 }

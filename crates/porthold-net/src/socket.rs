@@ -5,6 +5,8 @@ mod fork;
 use std::io::{self, IoSlice};
 use std::os::fd::AsFd;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 
 use socket2::SockRef;
@@ -17,6 +19,20 @@ use crate::TrafficGuard;
 /// At the minimum retransmission timeout of 200 ms, this many take 3 s.
 const BROKEN_PATH_RETRANSMISSION_COUNT: u8 = 4;
 
+/// The most bytes in one packet of a socket with short packets.
+const SHORT_PACKET_BYTES: usize = 16 << 10;
+
+/// Counts the bytes that are read from a socket. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct InputCounter(Arc<AtomicU64>);
+
+impl InputCounter {
+    /// Returns the count, which includes the bytes of incomplete frames and TLS records.
+    pub fn get_byte_count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 /// A connected socket on which a write after the peer's close fails without `SIGPIPE`, whose
 /// default action would kill a process that embeds the library.
 #[derive(Debug)]
@@ -24,6 +40,9 @@ pub struct Socket {
     traffic: TrafficGuard,
     _close_on_fork: CloseOnFork,
     pub(crate) stream: TcpStream,
+    pub(crate) input_counter: Option<InputCounter>,
+    /// Keeps the kernel from joining writes into packets of 64 KiB, which a traffic shaper releases whole.
+    pub(crate) has_short_packets: bool,
 }
 
 impl Socket {
@@ -32,6 +51,8 @@ impl Socket {
             traffic: TrafficGuard::new(&stream),
             _close_on_fork: CloseOnFork::new(&stream),
             stream,
+            input_counter: None,
+            has_short_packets: false,
         }
     }
 
@@ -68,7 +89,12 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let initial_length = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        if let Some(InputCounter(count)) = &self.input_counter {
+            count.fetch_add((buffer.filled().len() - initial_length) as u64, Ordering::Relaxed);
+        }
+        result
     }
 }
 
@@ -79,6 +105,9 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if self.has_short_packets {
+            return self.poll_write_vectored(context, &[IoSlice::new(bytes)]);
+        }
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
@@ -89,8 +118,12 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let slices = &slices[..slices.len().min(libc::UIO_MAXIOV as usize)];
-        let send =
-            || SockRef::from(&self.stream).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL);
+        let prefix = self.has_short_packets.then(|| take_prefix(slices, SHORT_PACKET_BYTES));
+        let (slices, flags) = match &prefix {
+            Some(prefix) => (&prefix[..], libc::MSG_NOSIGNAL | libc::MSG_EOR),
+            None => (slices, libc::MSG_NOSIGNAL),
+        };
+        let send = || SockRef::from(&self.stream).send_vectored_with_flags(slices, flags);
         loop {
             ready!(self.stream.poll_write_ready(context))?;
             match self.stream.try_io(Interest::WRITABLE, send) {
@@ -111,6 +144,16 @@ impl AsyncWrite for Socket {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
+}
+
+/// Returns the first `max_bytes` of `slices`.
+fn take_prefix<'a>(slices: &'a [IoSlice<'_>], mut max_bytes: usize) -> Vec<IoSlice<'a>> {
+    let parts = slices.iter().map(|slice| {
+        let part = &slice[..slice.len().min(max_bytes)];
+        max_bytes -= part.len();
+        IoSlice::new(part)
+    });
+    parts.filter(|part| !part.is_empty()).collect()
 }
 
 #[cfg(test)]

@@ -100,6 +100,7 @@ pub struct Transport {
     pub(crate) port: ServerPort,
     pub(crate) is_node: bool,
     is_read_only: bool,
+    has_short_packets: bool,
 }
 
 impl Transport {
@@ -169,6 +170,13 @@ impl Transport {
         Self { is_node: false, is_read_only: true, ..self.clone() }
     }
 
+    /// Returns a clone whose connections send at most 16 KiB in one packet, so that a receiver behind a
+    /// slow link sees steady progress. A large message takes more system calls.
+    #[must_use]
+    pub fn clone_with_short_packets(&self) -> Self {
+        Self { has_short_packets: true, ..self.clone() }
+    }
+
     /// Returns a channel to `address` (`host:port`) that connects on first use and reconnects.
     ///
     /// # Errors
@@ -235,7 +243,8 @@ impl Transport {
     ) -> io::Result<PeerStream> {
         let address = self.apply_redirect(address);
         timeout(connect_timeout, self.isolation.wait_until_healed()).await?;
-        let stream = self.credentials.connect_within(&address, connect_timeout).await?;
+        let mut stream = self.credentials.connect_within(&address, connect_timeout).await?;
+        stream.get_socket_mut().has_short_packets = self.has_short_packets;
         let mut stream = PeerStream::new(stream, self.isolation.clone(), None);
         timeout(KEEPALIVE_TIMEOUT, negotiate_version(&mut stream, &address)).await??;
         Ok(stream)

@@ -20,7 +20,7 @@ use crate::wire::{LogFragment, LogGap, LogPageSet, LogStatusReply, decode_status
 const MAX_REPLY_CHUNK_BYTES: usize = 32 << 10;
 /// The first request of a call must fit one fragment. A Raft message usually does, and is then not copied.
 const MAX_REQUEST_CHUNK_BYTES: usize = 1 << 20;
-/// The leader reports a writer as inactive after 1 s without a whole fragment.
+/// A follower forwards only whole fragments, and the leader reports a writer as inactive after 1 s of silence.
 const MAX_APPEND_CHUNK_BYTES: usize = 64 << 10;
 /// A record's shard batch can be up to a third larger than the record.
 const MAX_PAYLOAD_BYTES: usize = MAX_RECORD_BYTES + MAX_RECORD_BYTES / 2;

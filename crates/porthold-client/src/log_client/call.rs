@@ -167,8 +167,10 @@ impl Nodes {
         if self.is_forwarded(route) {
             fragments.metadata_mut().insert(FORWARD_HEADER, u16::from(is_write).into());
         }
-        let channel =
-            self.transport.connect_as(class, &self.addresses[route % self.addresses.len()])?;
+        // The leader takes the progress of an append as a sign that its writer is running.
+        let write_transport = is_write.then(|| self.transport.clone_with_short_packets());
+        let transport = write_transport.as_ref().unwrap_or(&self.transport);
+        let channel = transport.connect_as(class, &self.addresses[route % self.addresses.len()])?;
         let response = Box::pin(Stub::new(channel).call(fragments)).await;
         let (latency, response) = (sent_at.elapsed(), response.map_err(decode_status)?);
         let mut replies = PacketReader::new(self.cluster.database, response.into_inner());

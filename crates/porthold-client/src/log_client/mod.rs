@@ -1,6 +1,7 @@
 //! The client of the log service.
 
 mod call;
+mod heartbeat_thread;
 mod history;
 mod holds;
 mod log_end;

@@ -18,6 +18,7 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::LogClient;
 use super::call::{Call, create_request};
+use super::heartbeat_thread::run_heartbeat_thread;
 use super::nodes::Nodes;
 use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
@@ -119,30 +120,19 @@ impl LogClient {
         let (call, first) =
             nodes.run_until(deadline, Lsn(0), present_claim(&nodes, &claim)).await?;
         let (close_requests, mut close_receiver) = mpsc::channel(1);
-        let writer = Writer {
-            epoch: Epoch(epoch),
-            end_lsn: Mutex::new(Lsn(first.epoch_lsn)),
-            appends,
-            last_acknowledgement: Arc::default(),
-            close_requests,
-        };
-        let mut pipeline = Pipeline {
-            nodes,
-            claim,
-            call,
-            appends: delayed_appends,
-            unacknowledged: VecDeque::new(),
-            sent_count: 0,
-            silence_doublings: 0,
-            reroute_count: 0,
-            last_acknowledgement: writer.last_acknowledgement.clone(),
-        };
+        let end_lsn = Mutex::new(Lsn(first.epoch_lsn));
+        let mut pipeline = Pipeline::new(nodes.clone(), claim.clone(), call, delayed_appends);
         pipeline.acknowledge(first);
+        let last_acknowledgement = pipeline.last_acknowledgement.clone();
+        let writer =
+            Writer { epoch: Epoch(epoch), end_lsn, appends, last_acknowledgement, close_requests };
         tokio::spawn(async move {
+            let heartbeats = || send_heartbeats(nodes.clone(), claim.clone());
             tokio::select! {
                 biased;
                 _ = close_receiver.recv() => {}
                 () = pipeline.send_appends() => {}
+                never = run_heartbeat_thread(heartbeats) => match never {},
             }
             pipeline.unacknowledged.clear();
             if timeout(CLOSE_TIMEOUT, pipeline.report_close(&close_receiver)).await.is_err() {
@@ -225,6 +215,14 @@ async fn present_claim(
     Ok((call, first))
 }
 
+/// Keeps a second call open, whose heartbeats wait behind no append, until the log refuses `claim`.
+async fn send_heartbeats(nodes: Arc<Nodes>, mut claim: Packet<LogRequest>) {
+    claim.0.has_no_appends = true;
+    if let Ok((call, _)) = present_claim(&nodes, &claim).await {
+        Pipeline::new(nodes, claim, call, stream::pending().boxed()).exchange_until_refused().await;
+    }
+}
+
 struct Pipeline {
     nodes: Arc<Nodes>,
     claim: Packet<LogRequest>,
@@ -239,6 +237,25 @@ struct Pipeline {
 }
 
 impl Pipeline {
+    fn new(
+        nodes: Arc<Nodes>,
+        claim: Packet<LogRequest>,
+        call: Call<LogAcknowledgement>,
+        appends: BoxStream<'static, Append>,
+    ) -> Self {
+        Self {
+            nodes,
+            claim,
+            call,
+            appends,
+            unacknowledged: VecDeque::new(),
+            sent_count: 0,
+            silence_doublings: 0,
+            reroute_count: 0,
+            last_acknowledgement: Arc::default(),
+        }
+    }
+
     /// The old call stays open meanwhile: closing it would report the writer as gone.
     async fn replace_call(&mut self) -> Result<()> {
         let (call, first) = present_claim(&self.nodes, &self.claim).await?;
@@ -259,17 +276,23 @@ impl Pipeline {
         }
     }
 
-    async fn send_appends(&mut self) {
-        let error = loop {
-            let Err(error) = self.exchange_packets(false).await else { return };
+    /// Reconnects after each transient error, and returns the first other one.
+    async fn exchange_until_refused(&mut self) -> Error {
+        loop {
+            let error = self.exchange_packets(false).await.expect_err("only a close succeeds");
             if !ErrorClass::from(&error).is_retryable() {
-                break error;
+                return error;
             }
-            tracing::info!(%error, "the log writer is reconnecting");
+            let has_appends = !self.claim.0.has_no_appends;
+            tracing::info!(%error, has_appends, "the log writer is reconnecting");
             if let Err(error) = self.replace_call().await {
-                break error;
+                return error;
             }
-        };
+        }
+    }
+
+    async fn send_appends(&mut self) {
+        let error = self.exchange_until_refused().await;
         // Any unacknowledged append may be durable, so the error must leave its outcome open.
         let error = match error {
             Error::Fenced { .. } => error,

@@ -14,6 +14,7 @@ use porthold_core::{
     AfterCommit, Error, LockedCommitId, Lsn, MAX_COMMIT_TICKET_COUNT, MAX_RECORD_BYTES, Result,
     compute_deadline, describe_discarded_changes, describe_lost_hold,
 };
+use porthold_net::run_blocking;
 use porthold_protocol::write_lock::{
     HEARTBEAT_INTERVAL, LockReply, LockRequest, MAX_REPLY_BYTES, SILENCE_TIMEOUT,
 };
@@ -207,12 +208,16 @@ impl Session<'_> {
             let result = timeout_at(deadline, record.wait_until_durable()).await;
             result.map_err(|_| Error::from_no_reply("log", record.get_lsn(), None))?;
         }
-        let mut writes = last_chunk;
-        if !self.writes.is_empty() {
+        let builder = self.lock.begin_record(true)?;
+        let record = if self.writes.is_empty() {
+            builder.build_record(last_chunk)?
+        } else {
+            // This thread serves every writer, and sends the heartbeats of their connections.
             self.add_chunk(last_chunk)?;
-            writes = &self.writes;
-        }
-        self.lock.submit(writes, after, true).map_err(|error| match error {
+            let writes = std::mem::take(&mut self.writes);
+            run_blocking(move || builder.build_record(&writes)).await?
+        };
+        self.lock.submit_record(record, after).map_err(|error| match error {
             Error::ReadOnly { .. } => describe_lost_hold(id.generation),
             error => error,
         })

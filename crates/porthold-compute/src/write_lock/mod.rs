@@ -5,6 +5,7 @@
 //! at all. So a commit never outlives one that it built on (invariant 7).
 
 mod queue;
+mod record;
 mod sequencing;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use porthold_core::{
 pub(crate) use self::queue::LockQueue;
 use self::queue::Signal;
 pub use self::queue::{LockEvent, MAX_LOCK_WAITER_COUNT};
+pub use self::record::{LockedRecord, RecordBuilder};
 use self::sequencing::MAX_GRANT_PENDING_BYTES;
 use crate::append_queue::{Durability, MAX_RETAINED_BYTES};
 use crate::sequencer::Sequencer;
@@ -273,16 +275,46 @@ impl LockSession {
         after: AfterCommit,
         is_resolvable: bool,
     ) -> Result<SequencedRecord> {
+        let record = self.begin_record(is_resolvable)?.build_record(writes);
+        let record = record.inspect_err(|_| self.release())?;
+        self.submit_record(record, after)
+    }
+
+    /// The first half of [`Self::submit`], for a caller that builds a large record on another thread.
+    /// If that fails, it must [release](Self::release) the lock.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Unavailable`] if the hold has ended.
+    pub fn begin_record(&self, is_resolvable: bool) -> Result<RecordBuilder> {
         let Some(id) = self.get_next_commit_id() else {
             return Err(Error::Unavailable("this writer does not hold the write lock".into()));
         };
         let age = if is_resolvable { IdAge::LSN } else { IdAge::WITHOUT_RESEND };
         let outcome = Outcome { age, ..Outcome::new(hash_commit_id(&id.format_text()), 0) };
+        Ok(RecordBuilder { id, outcome, page_count: self.shared.config.page_count })
+    }
+
+    /// The second half of [`Self::submit`].
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::submit`].
+    pub fn submit_record(
+        &mut self,
+        mut record: LockedRecord,
+        after: AfterCommit,
+    ) -> Result<SequencedRecord> {
+        let id = record.id;
+        if self.get_next_commit_id() != Some(id) {
+            self.release();
+            return Err(describe_lost_hold(id.generation));
+        }
         let result = self.run_sequenced(|session, sequencer| {
             if !sequencer.lock.is_held_by(id.generation.number) {
                 return Err(describe_lost_hold(id.generation));
             }
-            let result = sequencer.append_writes(writes, outcome, session.shared.config.page_count);
+            let result = sequencer.append_locked_record(&mut record);
             if result.is_err() || after == AfterCommit::Release {
                 sequencer.end_hold(id.generation.number, &session.shared.counters);
             }

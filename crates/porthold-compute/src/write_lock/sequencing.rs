@@ -1,7 +1,8 @@
 //! What the write lock changes in the sequencer: while it is held, only its holder's commits run.
 
-use porthold_core::{Outcome, PageWrite, Result};
+use porthold_core::Result;
 
+use super::LockedRecord;
 use super::queue::Wakeups;
 use crate::append_queue::Durability;
 use crate::inbox::{Reply, ReplySender};
@@ -47,33 +48,18 @@ impl Sequencer {
         }
     }
 
-    /// Appends the holder's commit, an encoding of [`PageWrites`](porthold_core::PageWrites).
-    pub(super) fn append_writes(
-        &mut self,
-        writes: &[u8],
-        outcome: Outcome,
-        page_count: u64,
-    ) -> Result<Durability> {
+    /// Appends the holder's commit, and takes the bytes and the patches of `record`.
+    pub(super) fn append_locked_record(&mut self, record: &mut LockedRecord) -> Result<Durability> {
         if self.writer.is_overloaded() {
             return Err(OVERLOADED);
         }
-        let result = self.evaluate_writes(writes, page_count);
-        let result = result.and_then(|()| self.append_working_set(outcome));
-        self.working_set.clear();
-        result
-    }
-
-    fn evaluate_writes(&mut self, mut writes: &[u8], page_count: u64) -> Result<()> {
-        let mut version = 0;
-        while !writes.is_empty() {
-            version += 1;
-            match PageWrite::split_first(&mut writes, page_count)? {
-                PageWrite::Write { page, offset, bytes } => {
-                    self.working_set.add_write(page, offset, bytes, version);
-                }
-                PageWrite::Discard(range) => self.working_set.add_discard(range, version),
-            }
-        }
-        Ok(())
+        let LockedRecord { outcome, bytes, discards, changes, .. } = record;
+        let durability = self.queue.push_encoded_record(std::mem::take(bytes), |batch| {
+            batch.pages.extend(changes.list_patches().map(|(page, _)| page));
+            batch.has_discards |= !discards.is_empty();
+        });
+        self.record_outcome(*outcome, discards, durability.lsn);
+        self.overlay.take_patches(changes, durability.lsn.0);
+        Ok(durability)
     }
 }

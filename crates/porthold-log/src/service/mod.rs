@@ -44,7 +44,7 @@ pub(crate) use self::shard_cache::ShardCache;
 use self::shard_liveness::ShardLiveness;
 pub(crate) use self::subscribe::wake_subscribers;
 use self::subscribe::{Content, serve_subscription};
-use self::write::serve_writer;
+use self::write::{WriterInput, serve_writer};
 use crate::observations::ClientObservation;
 use crate::shared::Shared;
 
@@ -97,6 +97,7 @@ impl LogService {
     ) -> Result<()> {
         let is_trusted = require_write_access(&call).is_ok();
         let is_forwarded = forward::is_forwarded(&call);
+        let input_counter = porthold_net::get_input_counter(&call);
         let mut requests =
             PacketReader::<LogRequest>::new(self.shared.cluster.database, call.into_inner());
         let mut incarnation = None;
@@ -149,8 +150,8 @@ impl LogService {
                 }
                 LogMethod::Write => {
                     replies.account.remove_limit();
-                    let claim = request.claim;
-                    return serve_writer(self, observation, claim, is_forwarded, requests, replies)
+                    let input = WriterInput { packets: requests, counter: input_counter };
+                    return serve_writer(self, observation, request, is_forwarded, input, replies)
                         .await;
                 }
                 LogMethod::Subscribe => {

@@ -5,10 +5,11 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use porthold_core::{Epoch, Error, LogBatch, Lsn, MAX_ABOVE_LSN, Record, Result};
-use porthold_protocol::log_codec::PacketReader;
+use porthold_net::InputCounter;
+use porthold_protocol::log_codec::{Packet, PacketReader};
 use porthold_protocol::wire::{LogAcknowledgement, LogLineage, LogRequest, LogWriterClaim};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::LogService;
 use super::commit_ids::get_archive_start_lsn;
@@ -22,6 +23,32 @@ use crate::shared::Shared;
 
 /// A larger batch is validated off the runtime's worker threads.
 const MAX_INLINE_BYTES: usize = 2 << 20;
+/// This much input within [`HEARTBEAT_INTERVAL`] is more than an idle connection's keepalive.
+const MIN_PROGRESS_BYTES: u64 = 256;
+
+/// A writer's requests, and the count of its connection's bytes.
+pub(super) struct WriterInput {
+    pub packets: PacketReader<LogRequest>,
+    pub counter: InputCounter,
+}
+
+impl WriterInput {
+    /// Records activity until the fragment is complete, which can take seconds on a slow link.
+    async fn read_fragment(
+        &mut self,
+        guard: &StreamGuard<'_>,
+    ) -> Result<Option<Packet<LogRequest>>> {
+        loop {
+            let initial_count = self.counter.get_byte_count();
+            if let Ok(result) = timeout(HEARTBEAT_INTERVAL, self.packets.read_fragment()).await {
+                return result;
+            }
+            if self.counter.get_byte_count() - initial_count >= MIN_PROGRESS_BYTES {
+                guard.record_activity(false);
+            }
+        }
+    }
+}
 
 /// A writer whose epoch record is committed, on a leader in `term`.
 #[derive(Clone, Copy)]
@@ -29,14 +56,16 @@ struct Session {
     term: u64,
     epoch: u64,
     epoch_lsn: u64,
+    /// Whether the stream sends only heartbeats.
+    has_no_appends: bool,
 }
 
 pub(super) async fn serve_writer(
     LogService { shared, presence, congestion, .. }: LogService,
     observation: ClientObservation,
-    claim: Option<LogWriterClaim>,
+    LogRequest { claim, has_no_appends, .. }: LogRequest,
     is_forwarded: bool,
-    packets: PacketReader<LogRequest>,
+    input: WriterInput,
     replies: Replies,
 ) -> Result<()> {
     let claim = claim.ok_or_else(|| Error::Invalid("the first packet has no claim".into()))?;
@@ -46,7 +75,7 @@ pub(super) async fn serve_writer(
         return Err(Error::Invalid(format!("above_lsn={lsn} exceeds {MAX_ABOVE_LSN}")));
     }
     let mut views = shared.get_consensus()?.view.clone();
-    let session = open_session(&shared, &mut views, claim, &observation).await?;
+    let session = open_session(&shared, &mut views, claim, has_no_appends, &observation).await?;
     // No acknowledgement passes the writer's epoch, so it needs no later one.
     let lineage = SentEpochs::new(&observation).take_update(&shared);
     let consensus = shared.get_consensus()?;
@@ -58,7 +87,7 @@ pub(super) async fn serve_writer(
     };
     let guard = presence.add_stream((session.term, session.epoch), is_forwarded, &report_loss);
     tokio::select! {
-        outcome = receive_appends(&shared, session, packets, &guard, &congestion) => outcome,
+        outcome = receive_appends(&shared, session, input, &guard, &congestion) => outcome,
         outcome = send_acknowledgements(&shared, session, lineage, views, &guard, &congestion, &replies) => outcome,
     }
 }
@@ -67,6 +96,7 @@ async fn open_session(
     shared: &Arc<Shared>,
     views: &mut watch::Receiver<View>,
     claim: LogWriterClaim,
+    has_no_appends: bool,
     observation: &ClientObservation,
 ) -> Result<Session> {
     // A deposed leader could know an older epoch, and would fence the rightful writer.
@@ -86,7 +116,7 @@ async fn open_session(
     match view.get_writer() {
         _ if !is_in_term(&view) => Err(describe_not_leader()),
         Some(writer) if writer.claim.as_ref() == Some(&claim) => {
-            Ok(Session { term, epoch: claim.epoch, epoch_lsn: writer.epoch_lsn })
+            Ok(Session { term, epoch: claim.epoch, epoch_lsn: writer.epoch_lsn, has_no_appends })
         }
         _ => Err(Error::Fenced { epoch: Epoch(view.get_epoch()) }),
     }
@@ -94,15 +124,15 @@ async fn open_session(
 
 async fn receive_appends(
     shared: &Arc<Shared>,
-    Session { term, epoch, epoch_lsn }: Session,
-    mut packets: PacketReader<LogRequest>,
+    Session { term, epoch, epoch_lsn, .. }: Session,
+    mut input: WriterInput,
     guard: &StreamGuard<'_>,
     congestion: &Congestion,
 ) -> Result<()> {
     let mut end_lsn = epoch_lsn;
     loop {
         guard.record_activity(false);
-        let packet = packets.read_fragment().await?;
+        let packet = input.read_fragment(guard).await?;
         let Some((header, bytes)) = packet else { continue };
         if header.is_closing {
             guard.record_close();
@@ -197,7 +227,9 @@ async fn send_acknowledgements(
         } else if view.get_leadership()?.term != session.term {
             return Err(describe_not_leader());
         }
-        if let Ok(changed) = timeout(HEARTBEAT_INTERVAL, views.changed()).await {
+        if session.has_no_appends {
+            sleep(HEARTBEAT_INTERVAL).await;
+        } else if let Ok(changed) = timeout(HEARTBEAT_INTERVAL, views.changed()).await {
             changed.map_err(|_| describe_not_leader())?;
         }
     }

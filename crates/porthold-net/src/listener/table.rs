@@ -316,6 +316,7 @@ impl ConnectionTable {
             account,
             buffers: buffers.into(),
             grant: Grant::default(),
+            input_counter: Default::default(),
         }
     }
 }
@@ -330,6 +331,8 @@ pub struct ConnectionPermit {
     account: MemoryAccount,
     buffers: Mutex<MemoryCharge>,
     grant: Grant,
+    /// Counts only on a port that serves gRPC.
+    pub(crate) input_counter: crate::InputCounter,
 }
 
 impl ConnectionPermit {

@@ -3,7 +3,6 @@
 With --control, it sends 300 kB/s.
 """
 
-# trigger: depends on timing
 # cores: 4
 import os
 import sys
