@@ -163,7 +163,7 @@ impl DataDirectory {
     }
 
     /// Discards a compute's local state, for a cold start. With `keeps_shared_memory`, the caller has
-    /// discarded the pages in that file.
+    /// discarded the pages in that file. An SSD tier's spent write budget stays, since it protects the drive.
     ///
     /// # Errors
     ///
@@ -172,7 +172,15 @@ impl DataDirectory {
         if !keeps_shared_memory {
             self.free_shared_memory()?;
         }
-        remove_directory(&self.path.join(ROLE_DIRECTORY))
+        let directory = self.path.join(ROLE_DIRECTORY);
+        if directory.is_symlink() {
+            return remove_file(&directory);
+        }
+        for name in list_entries(&directory).filter(|name| !name.ends_with(".ssd.budget")) {
+            let path = directory.join(name);
+            if path.is_dir() { remove_directory(&path) } else { remove_file(&path) }?;
+        }
+        Ok(())
     }
 
     /// Checks the keys of `config` that stored data depends on. A directory that has no record of

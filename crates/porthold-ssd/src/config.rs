@@ -28,7 +28,8 @@ pub struct SsdConfig {
     pub record_memory_bytes: u64,
     /// Bounds the bytes written in any 24 hours.
     pub daily_write_bytes: u64,
-    /// Bounds the changes that wait for the tier's thread. Past it, the tier reads them from the log.
+    /// Bounds the changes that wait for the tier's thread. Past it, the tier drops their pages. If the
+    /// numbers of those exceed it too, the tier reads the changes from the log.
     pub max_queued_bytes: usize,
     /// The longest part of the log that is replayed after a restart or a skip. After a longer one, the
     /// pages that changed in it are dropped.

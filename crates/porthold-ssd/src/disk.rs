@@ -16,4 +16,15 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Makes the completed writes survive a power loss.
     fn sync_writes(&self) -> BoxFuture<'static, io::Result<()>>;
+
+    /// Stores `block`, of 4,096 bytes, apart from the file. It has the spent write budget, which must outlive
+    /// a deleted or damaged file. By default nothing is stored.
+    fn write_budget(&self, _block: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(std::future::ready(Err(io::ErrorKind::Unsupported.into())))
+    }
+
+    /// Returns the last block of [`Self::write_budget`].
+    fn read_budget(&self) -> BoxFuture<'static, io::Result<Bytes>> {
+        Box::pin(std::future::ready(Err(io::ErrorKind::Unsupported.into())))
+    }
 }

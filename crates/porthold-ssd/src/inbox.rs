@@ -8,7 +8,7 @@ use crate::store::Candidate;
 
 /// The images may share larger allocations, and the disk could not write more of them in time.
 const MAX_CANDIDATE_COUNT: usize = 1024;
-/// A full queue drops its records only if they are this fraction of it, which amortizes the scan.
+/// A full queue turns its changes into removals only if they are this fraction of it, which amortizes the scan.
 const MIN_DROPPED_FRACTION: usize = 8;
 
 enum Target {
@@ -50,16 +50,6 @@ impl ChangeQueue {
         })
     }
 
-    /// Frees the records. The store then removes their pages, as it does for a discard.
-    fn drop_records(&mut self) {
-        for (_, target) in &mut self.changes {
-            if let Target::Page(page, _) = *target {
-                *target = Target::Discard(PageRange { first: page, count: 1 });
-            }
-        }
-        self.records.clear();
-    }
-
     /// Removes the changes at or below `lsn`, and returns them.
     fn split_through(&mut self, lsn: Lsn) -> Self {
         let count = self.changes.partition_point(|&(change_lsn, _)| change_lsn <= lsn);
@@ -76,11 +66,32 @@ impl ChangeQueue {
     }
 }
 
+/// The pages of changes that did not fit in the queue. The store drops them, even before their publication.
+#[derive(Default)]
+pub(crate) struct Removals {
+    pub pages: Vec<PageId>,
+    pub ranges: Vec<PageRange>,
+}
+
+impl Removals {
+    fn count_bytes(&self) -> usize {
+        size_of_val(&self.pages[..]) + size_of_val(&self.ranges[..])
+    }
+
+    fn push_change(&mut self, change: Change<'_>) {
+        match change {
+            Change::Page { page, .. } => self.pages.push(page),
+            Change::Discard { range, .. } => self.ranges.push(range),
+        }
+    }
+}
+
 /// What the store must do next.
 pub(crate) enum Step {
     /// Nothing has happened.
     Wait,
     Clear,
+    Remove(Removals),
     /// Read the log through `position`, which is in `lineage`.
     CatchUp {
         position: LogPosition,
@@ -94,8 +105,12 @@ pub(crate) enum Step {
 }
 
 pub(crate) struct Inbox {
-    /// Every applied change above `start_lsn`. A store that is below that must read the log.
+    /// Every applied change above `start_lsn` and `removed_lsn`. A store below `start_lsn` must read the log.
     changes: ChangeQueue,
+    /// The other changes above `start_lsn`, until the store takes them.
+    removals: Removals,
+    /// An image that is older than this may lack a change that became a removal.
+    removed_lsn: Lsn,
     max_queued_bytes: usize,
     start_lsn: Lsn,
     candidates: Vec<Candidate>,
@@ -112,6 +127,8 @@ impl Inbox {
     pub fn new(max_queued_bytes: usize) -> Self {
         Self {
             changes: ChangeQueue::default(),
+            removals: Removals::default(),
+            removed_lsn: Lsn(0),
             max_queued_bytes: max_queued_bytes.min(u32::MAX as usize),
             start_lsn: Lsn(0),
             candidates: Vec::new(),
@@ -136,29 +153,38 @@ impl Inbox {
         !self.candidates.is_empty()
     }
 
+    pub fn has_removals(&self) -> bool {
+        self.removals.count_bytes() > 0
+    }
+
     pub fn push_changes(&mut self, changes: &[Change<'_>]) {
         for &change in changes {
-            let record_bytes = match change {
-                Change::Page { record, .. } => record.len(),
-                Change::Discard { .. } => 0,
-            };
             // Every tier of a fleet overflows on the same commit, and must not read it from the log.
-            if !self.has_capacity(record_bytes)
+            if !self.has_capacity(change)
                 && self.is_current
-                && self.changes.records.len() >= self.max_queued_bytes / MIN_DROPPED_FRACTION
+                && self.changes.count_bytes() >= self.max_queued_bytes / MIN_DROPPED_FRACTION
             {
-                self.changes.drop_records();
+                let queue = std::mem::take(&mut self.changes);
+                queue.list_changes().for_each(|change| self.removals.push_change(change));
+                self.removed_lsn = change.lsn();
             }
-            if !self.has_capacity(record_bytes) {
+            if !self.has_capacity(change) {
                 self.restart_queue(change.lsn());
-            } else if change.lsn() > self.start_lsn {
+            } else if change.lsn() > self.start_lsn.max(self.removed_lsn) {
                 self.changes.push_change(change);
+            } else if change.lsn() > self.start_lsn {
+                self.removals.push_change(change);
             }
         }
     }
 
-    fn has_capacity(&self, record_bytes: usize) -> bool {
-        self.changes.count_bytes() + record_bytes <= self.max_queued_bytes
+    fn has_capacity(&self, change: Change<'_>) -> bool {
+        let record_bytes = match change {
+            Change::Page { lsn, record, .. } if lsn > self.removed_lsn => record.len(),
+            _ => 0,
+        };
+        self.changes.count_bytes() + self.removals.count_bytes() + record_bytes
+            <= self.max_queued_bytes
     }
 
     /// Returns false if it is dropped.
@@ -202,15 +228,19 @@ impl Inbox {
     fn restart_queue(&mut self, lsn: Lsn) {
         self.start_lsn = lsn;
         self.changes = ChangeQueue::default();
+        self.removals = Removals::default();
         self.candidates.clear();
         self.is_current = false;
     }
 
     /// Returns the next step of a store that is at `store_position`. The caller completes it before it
-    /// reads the store or takes another.
+    /// takes another.
     pub fn take_step(&mut self, store_position: LogPosition) -> Step {
         if std::mem::take(&mut self.must_clear) {
             return Step::Clear;
+        }
+        if self.has_removals() {
+            return Step::Remove(std::mem::take(&mut self.removals));
         }
         // At LSN 0 the log's end is not known yet.
         if self.has_diverged || self.published_lsn == Lsn(0) || self.published_lsn < self.start_lsn
@@ -236,6 +266,8 @@ impl Inbox {
         }
         let changes = self.changes.split_through(position.lsn);
         self.start_lsn = position.lsn;
-        Step::Advance { candidates: std::mem::take(&mut self.candidates), changes, position }
+        let mut candidates = std::mem::take(&mut self.candidates);
+        candidates.retain(|candidate| candidate.image.through_lsn >= self.removed_lsn);
+        Step::Advance { candidates, changes, position }
     }
 }

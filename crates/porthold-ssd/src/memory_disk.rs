@@ -39,6 +39,8 @@ struct DiskState {
     /// The index and the previous contents of each block written since the last sync, oldest first.
     unsynced_blocks: Vec<(u64, Option<Bytes>)>,
     saved_blocks: Blocks,
+    /// Damage to the file does not affect it.
+    budget_block: Bytes,
     faults: DiskFaults,
     random: SmallRng,
 }
@@ -97,6 +99,7 @@ impl MemoryDisk {
             blocks: Blocks::new(),
             unsynced_blocks: Vec::new(),
             saved_blocks: Blocks::new(),
+            budget_block: Bytes::new(),
             faults: DiskFaults::default(),
             random: SmallRng::seed_from_u64(seed),
         })))
@@ -177,6 +180,15 @@ impl Disk for MemoryDisk {
 
     fn write_bytes(&self, offset: u64, parts: Vec<Bytes>) -> BoxFuture<'static, io::Result<()>> {
         self.run_call(move |state| state.write_bytes(offset, &parts))
+    }
+
+    fn write_budget(&self, block: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        self.0.lock().budget_block = block;
+        Box::pin(std::future::ready(Ok(())))
+    }
+
+    fn read_budget(&self) -> BoxFuture<'static, io::Result<Bytes>> {
+        Box::pin(std::future::ready(Ok(self.0.lock().budget_block.clone())))
     }
 
     fn sync_writes(&self) -> BoxFuture<'static, io::Result<()>> {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use porthold_cache::PageCopy;
@@ -17,6 +18,8 @@ use crate::metrics::Counters;
 use crate::store::{PageIndex, Store};
 
 const MAX_READ_COUNT: usize = 1024;
+/// A fetch from the page service takes less.
+pub(crate) const SLOW_READ_DURATION: Duration = Duration::from_millis(10);
 
 pub(crate) struct ReadRequest {
     pub request: PageRequest,
@@ -25,26 +28,46 @@ pub(crate) struct ReadRequest {
     pub started_at: Instant,
 }
 
-/// Limits the reads in progress. The limit halves for each slow read and grows by one for each other, so a
-/// slow or stuck disk delays few misses, and the others go straight to the next source.
+/// Limits the reads in progress. The limit halves for each slow read and grows by one for each other, and no
+/// read starts while none finishes. So a slow or stuck disk delays few misses, and the others go straight to
+/// the next source.
 pub(crate) struct ReadWindow {
     read_count: AtomicUsize,
     limit: AtomicUsize,
+    created_at: Instant,
+    /// The microseconds from `created_at` until a read last finished, or started while there was no other.
+    progress_us: AtomicU64,
 }
 
 impl ReadWindow {
-    pub fn has_room(&self) -> bool {
-        self.read_count.load(Relaxed) < self.limit.load(Relaxed)
+    fn new(now: Instant) -> Self {
+        let limit = MAX_READ_COUNT.into();
+        Self { read_count: 0.into(), limit, created_at: now, progress_us: 0.into() }
     }
 
-    pub fn try_start_read(&self) -> bool {
-        let limit = self.limit.load(Relaxed);
-        self.read_count
-            .fetch_update(Relaxed, Relaxed, |count| (count < limit).then_some(count + 1))
-            .is_ok()
+    fn get_limit(&self, now: Instant) -> usize {
+        let progress_at = self.created_at + Duration::from_micros(self.progress_us.load(Relaxed));
+        if now > progress_at + SLOW_READ_DURATION { 1 } else { self.limit.load(Relaxed) }
     }
 
-    pub fn finish_read(&self, is_slow: bool) {
+    fn record_progress(&self, now: Instant) {
+        self.progress_us.store((now - self.created_at).as_micros() as u64, Relaxed);
+    }
+
+    pub fn has_room(&self, now: Instant) -> bool {
+        self.read_count.load(Acquire) < self.get_limit(now)
+    }
+
+    pub fn try_start_read(&self, now: Instant) -> bool {
+        if self.read_count.load(Relaxed) == 0 {
+            self.record_progress(now);
+        }
+        let add_read = |count| (count < self.get_limit(now)).then_some(count + 1);
+        self.read_count.fetch_update(Release, Acquire, add_read).is_ok()
+    }
+
+    pub fn finish_read(&self, is_slow: bool, now: Instant) {
+        self.record_progress(now);
         let limit = self.limit.load(Relaxed);
         let new_limit = if is_slow { limit / 2 } else { limit + 1 }.clamp(1, MAX_READ_COUNT);
         if new_limit != limit {
@@ -85,7 +108,7 @@ impl Shared {
             inbox: Mutex::new(Inbox::new(config.max_queued_bytes)),
             is_current: AtomicBool::new(false),
             has_events: Notify::new(),
-            read_window: ReadWindow { read_count: 0.into(), limit: MAX_READ_COUNT.into() },
+            read_window: ReadWindow::new(Instant::now()),
             page_count: AtomicUsize::new(0),
             record_memory_bytes: AtomicUsize::new(0),
             config,

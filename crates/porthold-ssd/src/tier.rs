@@ -187,9 +187,15 @@ impl CacheObserver for SsdTier {
     fn handle_event(&self, event: CacheEvent<'_>) {
         let shared = &*self.shared;
         match event {
-            // They wait for their publication.
             CacheEvent::Applied(changes) => {
-                return shared.update_inbox(|it| it.push_changes(changes));
+                let has_removals = shared.update_inbox(|inbox| {
+                    inbox.push_changes(changes);
+                    inbox.has_removals()
+                });
+                // Other changes wait for their publication.
+                if !has_removals {
+                    return;
+                }
             }
             CacheEvent::Published(lsn) => shared.update_inbox(|inbox| inbox.publish_lsn(lsn)),
             CacheEvent::Loaded(loaded) => self.offer_page(loaded),
@@ -209,7 +215,7 @@ impl CacheObserver for SsdTier {
 impl Source<PageRequest, Option<PageCopy>> for SsdTier {
     fn start_request(&self, request: PageRequest, sink: Arc<dyn Sink<Option<PageCopy>>>, tag: u64) {
         let read = ReadRequest { request, sink, tag, started_at: Instant::now() };
-        let unsent_read = if self.shared.read_window.try_start_read() {
+        let unsent_read = if self.shared.read_window.try_start_read(read.started_at) {
             self.reads.send(read).err().map(|error| error.0)
         } else {
             Some(read)
@@ -233,7 +239,7 @@ impl CopySource for SsdTier {
         let shared = &*self.shared;
         shared.is_current()
             && shared.index.find_slot(page).is_some()
-            && shared.read_window.has_room()
+            && shared.read_window.has_room(Instant::now())
     }
 }
 

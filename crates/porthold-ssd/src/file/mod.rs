@@ -6,7 +6,7 @@ mod buffer;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +40,7 @@ pub(crate) struct DirectFile {
 struct FileWriter {
     file: Arc<File>,
     file_bytes: u64,
+    budget_path: PathBuf,
     is_allocated: Mutex<bool>,
 }
 
@@ -77,14 +78,17 @@ impl DirectFile {
         };
         let (reads, receiver) = mpsc::unbounded_channel();
         tokio::spawn(AioContext::new(file.clone())?.serve_reads(receiver));
-        let writer = Arc::new(FileWriter { file, file_bytes, is_allocated: Mutex::new(false) });
+        let mut budget_path = path.to_owned();
+        budget_path.as_mut_os_string().push(".budget");
+        let writer =
+            Arc::new(FileWriter { file, file_bytes, budget_path, is_allocated: Mutex::new(false) });
         Ok(Self { writer, reads, read_alignment })
     }
 
-    fn run_blocking(
+    fn run_blocking<T: Send + 'static>(
         &self,
-        call: impl FnOnce(&FileWriter) -> io::Result<()> + Send + 'static,
-    ) -> BoxFuture<'static, io::Result<()>> {
+        call: impl FnOnce(&FileWriter) -> io::Result<T> + Send + 'static,
+    ) -> BoxFuture<'static, io::Result<T>> {
         let writer = self.writer.clone();
         spawn_blocking(move || call(&writer)).map(|result| result?).boxed()
     }
@@ -196,6 +200,23 @@ impl Disk for DirectFile {
 
     fn write_bytes(&self, offset: u64, parts: Vec<Bytes>) -> BoxFuture<'static, io::Result<()>> {
         self.run_blocking(move |writer| writer.write_parts(offset, &parts))
+    }
+
+    fn write_budget(&self, block: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        self.run_blocking(move |writer| {
+            let mut buffer = allocate_aligned(BLOCK_BYTES, BLOCK_BYTES);
+            buffer.extend_from_slice(&block);
+            open_private_file(&writer.budget_path)?.write_all_at(&buffer, 0)
+        })
+    }
+
+    fn read_budget(&self) -> BoxFuture<'static, io::Result<Bytes>> {
+        self.run_blocking(|writer| {
+            let mut buffer = allocate_aligned(BLOCK_BYTES, BLOCK_BYTES);
+            buffer.resize(BLOCK_BYTES, 0);
+            open_private_file(&writer.budget_path)?.read_exact_at(&mut buffer, 0)?;
+            Ok(buffer.freeze())
+        })
     }
 
     fn sync_writes(&self) -> BoxFuture<'static, io::Result<()>> {

@@ -1,6 +1,6 @@
 //! Follows the log: keeps the records of the pages in the index.
 
-use porthold_core::{Change, LogPosition, Lsn, PageId, PageRange};
+use porthold_core::{Change, LogPosition, Lsn, PageId};
 
 use super::Store;
 use super::admission::Candidate;
@@ -13,7 +13,8 @@ const CHUNK_LENGTH: usize = 64;
 
 impl Store {
     /// Considers `candidates`, and moves to `position`. `changes` are in order, end at or below it, and
-    /// include every change above the current position. The candidates are exact at or below it.
+    /// include every change above the current position. The candidates are exact at or below it. The caller
+    /// has removed the pages of the discards, from the candidates too.
     pub fn advance_position(
         &mut self,
         candidates: Vec<Candidate>,
@@ -33,6 +34,10 @@ impl Store {
             }
         }
         self.position = position;
+        self.seal_full_block();
+    }
+
+    pub fn seal_full_block(&mut self) {
         if self.journal.is_block_full() {
             self.seal_block(false);
         }
@@ -54,45 +59,46 @@ impl Store {
             self.segments[self.layout.split_slot(slot).0].records.prefetch_end();
         }
         for (&change, slot) in changes.iter().zip(slots) {
-            match change {
-                Change::Discard { range, .. } => self.remove_range(range),
-                Change::Page { lsn, record, .. } => {
-                    // An earlier change of the chunk may have removed the page.
-                    if let Some(slot) = slot
-                        && self.index.get_page(slot).is_some()
-                        && self.keep_record(slot, lsn, record)
-                    {
-                        self.journal.append_entry(Entry::Record { slot, lsn, record });
-                    }
-                }
+            // An earlier change of the chunk may have removed the page.
+            if let Change::Page { lsn, record, .. } = change
+                && let Some(slot) = slot
+                && self.index.get_page(slot).is_some()
+                && self.keep_record(slot, lsn, record)
+            {
+                self.journal.append_entry(Entry::Record { slot, lsn, record });
             }
         }
     }
 
-    pub fn remove_page(&mut self, page: PageId) {
+    pub(super) fn remove_page(&mut self, page: PageId) {
         if let Some(slot) = self.index.find_slot(page) {
             self.remove_slot(slot);
         }
     }
 
-    pub fn remove_range(&mut self, range: PageRange) {
-        // A lookup costs about as much as scanning 32 slots.
-        if range.count < self.layout.count_slots() as u64 / 32 {
-            for page in range.first.0..range.first.0.saturating_add(range.count) {
-                self.remove_page(PageId(page));
-            }
-            return;
+    pub fn remove_pages(&mut self, pages: &[PageId]) {
+        for chunk in pages.chunks(CHUNK_LENGTH) {
+            chunk.iter().for_each(|&page| self.index.prefetch_bucket(page));
+            chunk.iter().for_each(|&page| self.remove_page(page));
         }
-        for segment_index in 0..self.segments.len() {
-            if self.segments[segment_index].page_count == 0 {
-                continue;
-            }
-            for slot in self.layout.list_slots(segment_index).map(|index| SlotId(index as u32)) {
-                if self.index.get_page(slot).is_some_and(|page| range.contains(page)) {
-                    self.remove_slot(slot);
-                }
+    }
+
+    /// Removes the pages of a segment that satisfy `predicate`, and returns their number.
+    pub fn remove_pages_if(
+        &mut self,
+        segment_index: usize,
+        predicate: impl Fn(PageId) -> bool,
+    ) -> usize {
+        let old_count = self.segments[segment_index].page_count;
+        if old_count == 0 {
+            return 0;
+        }
+        for slot in self.layout.list_slots(segment_index).map(|index| SlotId(index as u32)) {
+            if self.index.get_page(slot).is_some_and(&predicate) {
+                self.remove_slot(slot);
             }
         }
+        old_count - self.segments[segment_index].page_count
     }
 
     /// Adds a record of the page in `slot` to memory, or else removes that page and returns false.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Context;
+use super::removal::{advance_store, remove_pages, remove_ranges};
 use crate::metrics::Counter;
 
 /// The changes after which replay lets spills catch up.
@@ -149,7 +150,7 @@ async fn replay_batch(
         if is_last || changes.len() >= CHUNK_CHANGE_COUNT {
             let lsn = lsn.min(through_lsn);
             let position = LogPosition { epoch_id: lineage.find_epoch_id(lsn)?, lsn };
-            context.lock_store().advance_position(Vec::new(), &changes, position);
+            advance_store(context, Vec::new(), &changes, position).await;
             changes.clear();
             wait_for_writers(context).await;
         }
@@ -188,13 +189,8 @@ async fn remove_changed_pages(context: &Context, mut through_lsn: Lsn) -> Result
                 set.after_lsn, set.through_lsn
             )));
         }
-        let mut store = context.lock_store();
-        for page in set.pages.iter() {
-            store.remove_page(page);
-        }
-        for &range in &set.discards {
-            store.remove_range(range);
-        }
+        remove_pages(context, set.pages.iter()).await;
+        remove_ranges(context, &set.discards).await;
         context.shared.counters.increment(Counter::PageSets);
         through_lsn = set.after_lsn;
     }

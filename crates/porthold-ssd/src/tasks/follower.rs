@@ -7,7 +7,8 @@ use tokio::time::{Instant, sleep};
 
 use super::Context;
 use super::catch_up::catch_up;
-use crate::inbox::Step;
+use super::removal::{advance_store, remove_pages, remove_ranges};
+use crate::inbox::{Removals, Step};
 
 /// The pause between two batches. The cache's log tail supplies the records that the store lacks meanwhile.
 const BATCH_INTERVAL: Duration = Duration::from_millis(4);
@@ -22,21 +23,20 @@ pub(super) async fn follow_cache(context: Arc<Context>) {
                 shared.has_events.notified().await;
             }
             Step::Clear => context.lock_store().clear(),
+            Step::Remove(Removals { pages, ranges }) => {
+                remove_pages(&context, pages.into_iter()).await;
+                remove_ranges(&context, &ranges).await;
+            }
             Step::CatchUp { position, lineage } => {
                 context.lock_store().is_catching_up = true;
                 catch_up(&context, position, &lineage).await;
                 context.lock_store().is_catching_up = false;
             }
             Step::Advance { candidates, changes, position } => {
-                {
-                    let mut store = context.lock_store();
-                    store.budget.refill_tokens(Instant::now());
-                    store.advance_position(
-                        candidates,
-                        &Vec::from_iter(changes.list_changes()),
-                        position,
-                    );
-                }
+                context.lock_store().budget.refill_tokens(Instant::now());
+                let list = Vec::from_iter(changes.list_changes());
+                advance_store(&context, candidates, &list, position).await;
+                drop(list);
                 drop(changes);
                 context.report_change();
                 sleep(BATCH_INTERVAL).await;

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `recovery` | Reads the journal of an earlier process, before the others start |
 //! | `follower`, `catch_up` | Gives the store the cache's events, and the changes that the cache skipped |
+//! | `removal` | Removes the pages of discards and of overflowed changes, in chunks |
 //! | `reader` | Answers the cache's requests |
 //! | `writer` | Writes images, record areas and the journal |
 
@@ -12,6 +13,7 @@ mod catch_up;
 mod follower;
 mod reader;
 mod recovery;
+mod removal;
 mod writer;
 
 use std::io;

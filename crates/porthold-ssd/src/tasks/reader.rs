@@ -1,7 +1,6 @@
 //! Answers the cache's requests.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join;
 use futures::stream::FuturesUnordered;
@@ -12,13 +11,11 @@ use tokio::time::Instant;
 
 use super::Context;
 use crate::metrics::Counter;
-use crate::shared::ReadRequest;
+use crate::shared::{ReadRequest, SLOW_READ_DURATION};
 use crate::store::ReadPlan;
 
 /// The most requests that are started, or completed, at once.
 const BATCH_LENGTH: usize = 64;
-/// A fetch from the page service takes less.
-const SLOW_READ_DURATION: Duration = Duration::from_millis(10);
 
 type Reply = (ReadRequest, Option<PageCopy>);
 
@@ -83,7 +80,7 @@ fn send_replies(context: &Context, replies: &mut Vec<Reply>) {
     for (request, _) in &*replies {
         let is_slow = now - request.started_at > SLOW_READ_DURATION;
         shared.counters.add(Counter::SlowReads, is_slow.into());
-        shared.read_window.finish_read(is_slow);
+        shared.read_window.finish_read(is_slow, now);
     }
     for run in replies.chunk_by_mut(|left, right| Arc::ptr_eq(&left.0.sink, &right.0.sink)) {
         let sink = run[0].0.sink.clone();

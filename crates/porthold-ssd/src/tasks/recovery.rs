@@ -18,11 +18,16 @@ const CONCURRENT_READ_COUNT: usize = 8;
 pub(super) async fn recover_store(context: &Context) {
     let started_at = Instant::now();
     let shared = &*context.shared;
-    // A new file is empty.
-    let Ok(superblock) = context.disk.read_bytes(0, BLOCK_BYTES).await else { return };
-    if let Some(spent_bytes) = decode_spent_bytes(&superblock) {
+    let superblock = context.disk.read_bytes(0, BLOCK_BYTES).await;
+    let mut spent_bytes = superblock.as_deref().ok().and_then(decode_spent_bytes);
+    if spent_bytes.is_none() {
+        spent_bytes = context.disk.read_budget().await.as_deref().ok().and_then(decode_spent_bytes);
+    }
+    if let Some(spent_bytes) = spent_bytes {
         context.lock_store().budget.set_spent_bytes(spent_bytes);
     }
+    // A new file is empty.
+    let Ok(superblock) = superblock else { return };
     let result = match decode_journal_start(&superblock, shared.config.database, &shared.layout) {
         Ok(start) => replay_journal(context, start).await,
         Err(error) => Err(error),

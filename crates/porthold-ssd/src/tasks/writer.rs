@@ -239,17 +239,20 @@ async fn write_blocks(context: &Context) {
 async fn write_superblock(context: &Context, journal_start: BlockAddress) -> bool {
     let spent_bytes = {
         let budget = &mut context.lock_store().budget;
-        if !budget.allows_write(WritePurpose::Journal, BLOCK_BYTES) {
+        if !budget.allows_write(WritePurpose::Journal, 2 * BLOCK_BYTES) {
             return false;
         }
-        budget.charge_write(BLOCK_BYTES);
+        budget.charge_write(2 * BLOCK_BYTES);
         budget.mark_saved();
         budget.get_spent_bytes()
     };
-    let superblock = encode_superblock(
+    let superblock = Bytes::from(encode_superblock(
         context.shared.config.database,
         &context.shared.layout,
         &Superblock { journal_start, spent_bytes },
-    );
-    write_now(context, DiskWrite { offset: 0, parts: vec![superblock.into()] }).await
+    ));
+    if context.disk.write_budget(superblock.clone()).await.is_ok() {
+        context.shared.counters.add(Counter::WrittenBytes, BLOCK_BYTES as u64);
+    }
+    write_now(context, DiskWrite { offset: 0, parts: vec![superblock] }).await
 }

@@ -108,9 +108,7 @@ async fn another_database_grants_no_new_budget() {
     check_budget_across_changes(|machine| machine.config.database.0 += 1).await;
 }
 
-/// A known issue: see `journal/bugs/cache/ssd-write-budget-forgotten.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "exceeded the budget")]
 async fn lost_superblock_grants_no_new_budget() {
     check_budget_across_changes(|machine| machine.disk.corrupt_blocks(1.0)).await;
 }

@@ -82,3 +82,22 @@ async fn slow_disk_delays_one_read_at_a_time_until_it_is_fast_again() {
         assert_eq!(process.count_fetches(0..512).await, 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn stuck_disk_delays_only_the_reads_of_its_first_10_ms() {
+    let machine = Machine::new(16 << 20);
+    let process = machine.start_warm_process(0..512).await;
+    let min_delay = Duration::from_secs(3600);
+    machine.disk.set_faults(DiskFaults { min_delay, ..DiskFaults::default() });
+
+    let read_page = async |page| {
+        tokio::time::sleep(Duration::from_millis(page)).await;
+        let start = Instant::now();
+        process.check_page(page, machine.log.end_lsn(), Priority::Demand).await;
+        start.elapsed()
+    };
+    let durations = futures::future::join_all((0..512).map(read_page)).await;
+
+    let delayed_count = durations.iter().filter(|duration| !duration.is_zero()).count();
+    assert!((1..=11).contains(&delayed_count), "delayed_count={delayed_count}");
+}

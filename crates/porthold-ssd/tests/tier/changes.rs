@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use porthold_core::{PAGE_SIZE, Priority};
+use porthold_core::{Change, PAGE_SIZE, PageId, Priority};
 
 use crate::fixture::{Machine, wait_until_idle};
 
@@ -91,7 +91,8 @@ async fn reads_from_the_log_the_changes_that_overflowed_its_queue() {
     machine.config.max_queued_bytes = 1000;
     let mut process = machine.start_warm_process(0..100).await;
 
-    machine.change_pages(0..100);
+    // Even their page numbers exceed the queue, which the tier's tasks get no chance to empty.
+    machine.change_pages((0..100).chain(0..100));
     process.replay_log();
     wait_until_idle().await;
 
@@ -113,6 +114,64 @@ async fn commit_larger_than_the_queue_removes_only_its_pages_and_reads_no_log() 
     assert_eq!(process.get_metric("ssd_replayed_bytes_total"), 0);
     assert_eq!(process.count_fetches(50..100).await, 0);
     assert!(process.count_fetches(0..50).await > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_of_any_number_of_changes_reads_no_log_and_admits_no_older_image() {
+    let mut machine = Machine::new(16 << 20);
+    machine.config.max_queued_bytes = 20_000;
+    let mut process = machine.start_warm_process(0..100).await;
+    let old_lsn = machine.change_pages([99]);
+    process.replay_log();
+    wait_until_idle().await;
+
+    // Their page numbers alone are four times as large as the queue.
+    let pages = (0..50).chain(1000..11_000);
+    let lsn = machine.log.commit_writes(&Vec::from_iter(pages.map(|page| (page, 0, &[1][..]))));
+    let mut records = Vec::new();
+    machine.log.replay_commits(old_lsn, |changes| {
+        for change in changes {
+            let Change::Page { page, record, .. } = *change else { unreachable!() };
+            records.push((page, record.to_vec()));
+        }
+    });
+    for chunk in records.chunks(1000) {
+        let to_change = |(page, record)| Change::Page { lsn, page, record };
+        let changes = chunk.iter().map(|(page, record)| to_change((*page, &record[..])));
+        process.writer.apply(&Vec::from_iter(changes)).unwrap();
+        wait_until_idle().await;
+        let (PageId(page), _) = chunk[0];
+        process.check_page(page, old_lsn, Priority::Demand).await;
+    }
+    process.writer.publish(lsn);
+    wait_until_idle().await;
+
+    assert_eq!(process.get_metric("ssd_replayed_bytes_total"), 0);
+    assert_eq!(process.get_metric("ssd_pages"), 50);
+    assert_eq!(process.count_fetches(50..100).await, 0);
+    assert_eq!(process.count_fetches(0..50).await, 50);
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_discard_removes_a_bounded_number_of_pages_between_two_yields() {
+    const PAGE_COUNT: u64 = 6000;
+    // The first is looked up page by page, and the second causes a scan.
+    for discard_count in [PAGE_COUNT, 1 << 40] {
+        let machine = Machine::new(4 << 30);
+        let mut process = machine.start_warm_process(0..PAGE_COUNT).await;
+        let mut page_count = process.get_metric("ssd_pages");
+        assert_eq!(page_count, PAGE_COUNT);
+
+        machine.log.commit_discard(0, discard_count);
+        process.replay_log();
+        while page_count > 0 {
+            tokio::task::yield_now().await;
+            let removed_count = page_count - process.get_metric("ssd_pages");
+            // The two tasks may swap their order, which puts two chunks between two samples.
+            assert!(removed_count <= 2560, "removed_count={removed_count}");
+            page_count -= removed_count;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

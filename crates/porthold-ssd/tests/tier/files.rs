@@ -78,6 +78,25 @@ async fn file_that_is_truncated_in_use_gives_misses() {
 }
 
 #[tokio::test]
+async fn deleted_file_grants_no_new_budget() {
+    let (mut machine, _directory) = create_machine();
+    machine.config.daily_write_bytes = 64 << 20;
+    let first = open_process(&machine);
+    fill_tier(&first).await;
+    first.tier.close(Deadline::now() + Duration::from_secs(30)).await;
+    fs::remove_file(&machine.config.path).unwrap();
+
+    // Images may take 1 MiB of its burst, and the first tier has written 1.6 MB.
+    machine.config.daily_write_bytes = 16 << 20;
+    let second = open_process(&machine);
+    wait_for_metric(&second, "ssd_serving", 1).await;
+    second.count_fetches(0..10).await;
+
+    wait_for_metric(&second, "ssd_rejected_pages_total", 10).await;
+    assert_eq!(second.get_metric("ssd_pages"), 0);
+}
+
+#[tokio::test]
 async fn starts_once_its_directory_can_be_created() {
     let (machine, _directory) = create_machine();
     let obstacle = machine.config.path.parent().unwrap();
