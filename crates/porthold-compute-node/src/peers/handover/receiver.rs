@@ -24,7 +24,10 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 fn decode_valid_lists(cluster: &ClusterConfig, lists: &[(usize, HotList)]) -> Vec<Vec<PageId>> {
     let mut page_lists = Vec::new();
     for (sender_index, list) in lists {
-        match decode_list(cluster, &list.bytes) {
+        // A list that was too long for this cache has no bytes.
+        let result =
+            if list.bytes.is_empty() { Ok(Vec::new()) } else { decode_list(cluster, &list.bytes) };
+        match result {
             Ok(pages) => page_lists.push(pages),
             Err(error) => tracing::warn!(sender_index, %error, "ignoring a replica's hot list"),
         }
@@ -119,6 +122,13 @@ mod tests {
 
     use super::*;
     use crate::prewarm::list::encode_list;
+
+    #[test]
+    fn list_that_was_too_long_is_valid_and_has_no_pages() {
+        let cluster = ClusterSpec::default().build_placeholder_config(DatabaseId(7)).unwrap();
+        let list = HotList { id: 1, is_for_warming: false, bytes: Vec::new().into() };
+        assert_eq!(decode_valid_lists(&cluster, &[(0, list)]), [[]]);
+    }
 
     #[test]
     fn keeps_the_valid_lists_beside_a_malformed_one() {

@@ -33,7 +33,7 @@ impl ListAssembler {
         let ListChunk { id, is_for_warming, bytes, is_last } = chunk;
         let max_byte_count = compute_max_list_bytes(max_page_count);
         if !self.is_oversized && self.buffer.len() + bytes.len() > max_byte_count {
-            tracing::warn!(max_byte_count, "discarding a hot list that is too long for this cache");
+            tracing::info!(max_byte_count, "discarding a hot list that is too long for this cache");
             *self = Self { buffer: Vec::new(), is_oversized: true };
         }
         if !self.is_oversized {
