@@ -7,7 +7,7 @@
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Release;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use porthold_core::{LogPosition, Lsn, PageId};
@@ -212,9 +212,17 @@ impl AttachedCache {
             .read(page, lsn, offset, output)?;
         // The owner samples the misses itself.
         if let Some(hints) = &table.hints {
-            hints.sample.record_read(page, table.control.sample_mask.get());
+            hints.reads.sample.record_read(page, table.control.sample_mask.get());
         }
         Some(table.control.resolve_page_lsn(record_lsn, lsn))
+    }
+
+    /// Adds `hit_count` to the owner's `cache_reads_total`. All readers write one cache line for it, so
+    /// report hundreds at a time.
+    pub fn report_hits(&self, hit_count: u64) {
+        if let Some(hints) = &self.table.hints {
+            hints.reads.hit_count.fetch_add(hit_count, Relaxed);
+        }
     }
 
     /// Starts loading what reads of up to about 16 `slices` need, so that their memory accesses overlap.

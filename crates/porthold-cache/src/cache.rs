@@ -1,21 +1,24 @@
 //! The readers' handle to a cache.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use porthold_core::metrics::Registry;
 use porthold_core::{Deadline, DivergenceLatch, Lsn, PageId, Result};
 
 use crate::config::check_memory_size;
-use crate::eviction::Placement;
+use crate::eviction::{EvictionPolicy, Placement};
 use crate::inner::CacheInner;
-use crate::pool::FramePool;
+use crate::metrics::Counter;
+use crate::pool::{Capacity, FramePool, SWEEP_CHUNK_FRAMES};
 use crate::read::load_concurrently;
 use crate::snapshot::Snapshot;
 use crate::source::CacheEvent;
 use futures::{StreamExt, stream};
 
-/// Frames visited for each hold of the lock by an operation on the whole cache.
-const SWEEP_CHUNK_FRAMES: u32 = 1024;
+/// An attached reader may report any number of hits, which must not overflow the counter.
+const MAX_REPORTED_HITS: u64 = 1 << 40;
 
 /// The readers' handle to a page cache. Clones share the cache. No method changes what a read returns.
 #[derive(Clone)]
@@ -117,16 +120,22 @@ impl Cache {
         load_concurrently(pages, concurrency.max(1)).await;
     }
 
-    /// Drops every cached page. Reads in progress and guards are unaffected.
+    /// Drops every cached page. Reads in progress and guards are unaffected. It blocks for a large cache.
     pub fn clear(&self) {
         let mut state = self.0.state.lock();
         state.pool.abandon_stale_frames();
         self.0.context.notify_observers(CacheEvent::Cleared);
         drop(state);
-        self.sweep_frames(0, FramePool::remove_pages);
+        let mut start = 0;
+        self.run_steps(|pool| {
+            let end = (start + SWEEP_CHUNK_FRAMES).min(pool.allocated_count());
+            pool.remove_pages(start..end);
+            start = end;
+            end < pool.allocated_count()
+        });
     }
 
-    /// Changes the capacity. When it shrinks, blocks until the excess memory is freed.
+    /// Changes the capacity. Blocks until the excess memory is freed, or the hash table has grown.
     ///
     /// # Errors
     ///
@@ -135,43 +144,44 @@ impl Cache {
     pub fn resize(&self, capacity_bytes: u64) -> Result<()> {
         check_memory_size("cache_size", capacity_bytes)?;
         let _resize_guard = self.0.resize_lock.lock();
-        let frame_limit = {
-            let pool = &mut self.0.state.lock().pool;
-            pool.set_capacity(capacity_bytes)?;
-            pool.frame_limit()
-        };
-        self.sweep_frames(frame_limit, FramePool::release_frames);
-        let mut state = self.0.state.lock();
-        let mut end = state.pool.retract_committed_frames();
-        while end > frame_limit {
-            end = (end - 1) / SWEEP_CHUNK_FRAMES * SWEEP_CHUNK_FRAMES;
-            state.pool.release_unused_frames(end);
-            parking_lot::MutexGuard::bump(&mut state);
+        let capacity = Capacity::new(capacity_bytes, self.page_size());
+        // The first touch of a huge page takes milliseconds, so it must precede the lock.
+        self.0.context.frames.commit_buckets(capacity.count_buckets());
+        let preallocates = self.0.context.config.preallocate;
+        let mut ghosts = EvictionPolicy::create_ghosts(capacity.frame_count as usize, preallocates);
+        if preallocates {
+            ghosts.fill(0);
         }
+        let mut state = self.0.state.lock();
+        let mut resize = state.pool.begin_resize(capacity)?;
+        let old_ghosts = state.pool.policy.replace_ghosts(ghosts);
+        drop(state);
+        drop(old_ghosts);
+        self.run_steps(|pool| pool.advance_resize(&mut resize));
         Ok(())
     }
 
-    /// Calls `visit` on the allocated frames from `start`, releasing the lock between chunks.
-    fn sweep_frames(
-        &self,
-        mut start: u32,
-        mut visit: impl FnMut(&mut FramePool, std::ops::Range<u32>),
-    ) {
+    /// Runs `step` under the lock until it returns false. After each hold it sleeps for as long, since
+    /// a fair unlock alone admits just one miss or one batch of changes between two steps.
+    pub(crate) fn run_steps(&self, mut step: impl FnMut(&mut FramePool) -> bool) {
         loop {
             let mut state = self.0.state.lock();
-            let end =
-                (start + 1).next_multiple_of(SWEEP_CHUNK_FRAMES).min(state.pool.allocated_count());
-            if start >= end {
+            let start = Instant::now();
+            let has_more = step(&mut state.pool);
+            drop(state);
+            if !has_more {
                 return;
             }
-            visit(&mut state.pool, start..end);
-            parking_lot::MutexGuard::unlock_fair(state);
-            start = end;
+            std::thread::sleep(start.elapsed());
         }
     }
 
     /// Adds the cache's counters and gauges to `registry`.
     pub fn collect_metrics(&self, registry: &mut Registry) {
+        if let Some(hints) = self.0.context.frames.find_used_hints() {
+            let hit_count = hints.reads.hit_count.swap(0, Relaxed).min(MAX_REPORTED_HITS);
+            self.0.context.metrics.add(Counter::Reads, hit_count as usize);
+        }
         self.0.context.metrics.collect_metrics(registry);
         self.0.context.copy_sources.collect_metrics(registry);
         self.0.state.lock().loads.collect_metrics(registry);

@@ -14,9 +14,10 @@ use crate::metrics::Counter;
 use crate::pool::FramePool;
 use crate::state::CacheState;
 
-/// Pages or frames handled for each hold of the lock, which takes under 1 ms. Each hold is followed
-/// by a yield, which on a busy runtime takes about as long.
-const CHUNK_LENGTH: usize = 4096;
+/// Pages or frames examined for each hold of the lock. Each hold is followed by a yield.
+const CHUNK_LENGTH: usize = 2048;
+/// Frames linked or removed for each hold. A thread that waits for the lock then seldom has to park.
+const LINK_CHUNK_FRAMES: usize = 512;
 /// Bounds the memory of the discarded ranges that one pass over the frames serves, to about 32 MiB.
 const MAX_DISCARDED_RANGES: usize = 1 << 20;
 /// A request has this long, and as long again for each `BYTES_PER_TIMEOUT` of its interval, whose
@@ -63,7 +64,9 @@ impl CatchUp {
         if state.skip_count != self.skip_count {
             return None;
         }
-        Some(step(&mut state))
+        let result = step(&mut state);
+        parking_lot::MutexGuard::unlock_fair(state);
+        Some(result)
     }
 
     /// Runs `step` on each chunk of `pages`, which is decoded outside the lock.
@@ -106,7 +109,7 @@ impl CatchUp {
 
     /// Makes current every stale frame whose page has not changed since it was last current.
     async fn revalidate_frames(&self) -> Option<()> {
-        while self.run_step(|state| state.pool.link_inherited_frames(2 * CHUNK_LENGTH)).await? {}
+        while self.run_step(|state| state.pool.link_inherited_frames(LINK_CHUNK_FRAMES)).await? {}
         // Every stale frame is now linked, so replay flags those that change above this LSN.
         let step = |state: &mut CacheState| (state.pool.get_stale_lsn(), state.replayed_lsn);
         let (Some(stale_lsn), mut through_lsn) = self.run_step(step).await? else {
@@ -118,7 +121,7 @@ impl CatchUp {
                 PageSetReply::Loaded(set) => set,
                 PageSetReply::Retry => continue,
                 PageSetReply::Unavailable => {
-                    self.run_pass(|pool, start| pool.remove_stale_frames(start, CHUNK_LENGTH))
+                    self.run_pass(|pool, start| pool.remove_stale_frames(start, LINK_CHUNK_FRAMES))
                         .await?;
                     return self.run_step(|state| state.pool.abandon_stale_frames()).await;
                 }
@@ -137,11 +140,11 @@ impl CatchUp {
         if !discarded.is_empty() {
             self.discard_stale_frames(discarded).await?;
         }
-        self.run_pass(|pool, start| pool.revalidate_frames(start, 2 * CHUNK_LENGTH)).await
+        self.run_pass(|pool, start| pool.revalidate_frames(start, CHUNK_LENGTH)).await
     }
 
     async fn discard_stale_frames(&self, discarded: RangeInclusiveSet<u64>) -> Option<()> {
-        self.run_pass(|pool, start| pool.discard_stale_frames(&discarded, start, CHUNK_LENGTH))
+        self.run_pass(|pool, start| pool.discard_stale_frames(&discarded, start, LINK_CHUNK_FRAMES))
             .await
     }
 

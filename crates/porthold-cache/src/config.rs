@@ -33,7 +33,7 @@ pub struct SharedMemoryConfig {
 /// The configuration of a [`Cache`](crate::Cache). Start from `CacheConfig::default()`.
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
-    /// Bounds page images, old versions and guarded pages included.
+    /// Bounds page images and their metadata, old versions and guarded pages included.
     pub capacity_bytes: u64,
     /// Bounds the log tail and the last-written index.
     pub log_memory_bytes: u64,

@@ -7,10 +7,8 @@ use porthold_core::PageId;
 use crate::cache::Cache;
 use crate::eviction::Placement;
 use crate::frames::FREQUENCY_COUNT;
+use crate::pool::SWEEP_CHUNK_FRAMES;
 use crate::state::CacheState;
-
-/// The pages that are demoted with one hold of the lock.
-const DEMOTION_CHUNK_PAGES: usize = 64;
 
 /// The resident pages of a cache.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,7 +42,7 @@ impl Cache {
         let frame_count = self.0.state.lock().pool.allocated_count();
         // Each group keeps frame order: in a cache that filled from cold, hotter pages come first.
         let mut groups: [Vec<PageId>; FREQUENCY_COUNT] = Default::default();
-        for (frequency, page) in self.0.context.frames.list_pages(frame_count) {
+        for (frequency, page) in self.0.context.frames.list_pages(0..frame_count) {
             groups[usize::from(frequency).min(FREQUENCY_COUNT - 1)].push(page);
         }
         let reused_count = groups[Placement::Hot as usize..].iter().map(Vec::len).sum();
@@ -61,11 +59,13 @@ impl Cache {
     /// Makes `pages` count as read at most once, and as copies if a [`CopySource`](crate::CopySource)
     /// now keeps them. Call it for pages that another cache has taken over. It blocks for a long list.
     pub fn demote_pages(&self, pages: &[PageId]) {
-        for chunk in pages.chunks(DEMOTION_CHUNK_PAGES) {
-            let mut state = self.0.state.lock();
-            chunk.iter().for_each(|&page| state.pool.demote_page(page));
-            parking_lot::MutexGuard::unlock_fair(state);
-        }
+        let mut chunks = pages.chunks(SWEEP_CHUNK_FRAMES as usize);
+        self.run_steps(|pool| {
+            let chunk = chunks.next().unwrap_or_default();
+            pool.table().prefetch_headers(chunk.iter().copied());
+            chunk.iter().for_each(|&page| pool.demote_page(page));
+            chunks.len() > 0
+        });
     }
 
     /// Returns the current status.

@@ -15,7 +15,7 @@ const STRIPE_COUNT: usize = 256;
 const HIT_STEP: u32 = 251;
 
 porthold_core::define_counters! {
-    /// Slices read.
+    /// Slices read, the hits of attached readers included.
     Reads => "cache_reads_total",
     /// Slices that were not resident at their LSN, those of refused reads included.
     Misses => "cache_misses_total",

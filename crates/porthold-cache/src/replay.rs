@@ -1,11 +1,12 @@
 //! Replay: applying durable changes and publishing LSNs (invariant 3).
 
+use futures::FutureExt;
 use porthold_core::{Change, Error, Lineage, LogPosition, Lsn, Result};
 use smallvec::SmallVec;
 
 use crate::cache::Cache;
 use crate::catch_up::CatchUp;
-use crate::discard::Discarder;
+use crate::discard::{Discarder, YieldCounter};
 use crate::inner::CacheInner;
 use crate::metrics::Counter;
 use crate::source::CacheEvent;
@@ -117,13 +118,32 @@ impl CacheWriter {
     /// If [`Redo`](porthold_core::Redo) fails or panics, its page is dropped from the cache, the
     /// other changes are still applied, and the first such error is returned.
     pub fn apply(&mut self, changes: &[Change<'_>]) -> Result<()> {
+        let apply = self.apply_changes(changes, YieldCounter::new(false));
+        apply.now_or_never().expect("it does not yield")
+    }
+
+    /// As [`Self::apply`], and yields to the Tokio runtime during a long discard, whose time grows with the
+    /// cache. After a cancellation, continue with [`Self::skip_to`].
+    ///
+    /// # Errors
+    ///
+    /// As [`Self::apply`].
+    pub async fn apply_with_yields(&mut self, changes: &[Change<'_>]) -> Result<()> {
+        self.apply_changes(changes, YieldCounter::new(true)).await
+    }
+
+    async fn apply_changes(
+        &mut self,
+        changes: &[Change<'_>],
+        mut yields: YieldCounter,
+    ) -> Result<()> {
         let cache = &*self.cache.0;
         let Some(first) = changes.first() else { return Ok(()) };
         let (replayed_lsn, stale_index) = {
             let state = cache.state.lock();
             (state.replayed_lsn, self.discarder.count_changes(&state.pool, changes.len()))
         };
-        drop(stale_index);
+        self.discarder.free_index(stale_index);
         let visible_lsn = self.cache.visible_lsn();
         if first.lsn() <= visible_lsn
             || first.lsn() < replayed_lsn
@@ -137,12 +157,12 @@ impl CacheWriter {
         }
         let mut result = Ok(());
         let durable_lsn = cache.context.services.pages.get_durable_lsn();
-        for run in changes.chunk_by(|left, right| left.page().and(right.page()).is_some()) {
+        for run in changes.chunk_by(are_page_changes) {
             for chunk in run.chunks(CHUNK_CHANGES) {
                 result = result.and(apply_chunk(cache, chunk, durable_lsn));
             }
             if let [Change::Discard { range, .. }] = *run {
-                self.discarder.remove_range(cache, range);
+                self.discarder.remove_range(cache, range, &mut yields).await;
             }
         }
         cache.context.metrics.add(Counter::ReplayedChanges, changes.len());
@@ -229,6 +249,10 @@ impl CacheWriter {
             self.cache.0.context.frames.control.horizon.set(lsn.0);
         }
     }
+}
+
+fn are_page_changes(left: &Change<'_>, right: &Change<'_>) -> bool {
+    left.page().and(right.page()).is_some()
 }
 
 /// Records `chunk` in the history, and applies its page records to the resident pages.

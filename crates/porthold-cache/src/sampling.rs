@@ -39,6 +39,17 @@ impl SampleSlots {
     }
 }
 
+/// What attached readers report of their hits.
+#[repr(C)]
+pub(crate) struct AttachedReads {
+    pub(crate) sample: SampleSlots,
+    /// The hits that the owner has yet to count.
+    pub(crate) hit_count: AtomicU64,
+}
+
+// SAFETY: it consists of atomic integers.
+unsafe impl Atomics for AttachedReads {}
+
 /// The sample of this process's own reads.
 pub(crate) struct ReadSample {
     mask: AtomicU64,

@@ -31,7 +31,7 @@ pub(crate) async fn run_tuner(cache: Weak<CacheInner>) {
                 if frames.control.sample_mask.get() != mask {
                     frames.control.sample_mask.set(mask);
                 }
-                hints.sample.drain().for_each(|page| tuner.record_read(page));
+                hints.reads.sample.drain().for_each(|page| tuner.record_read(page));
             }
             cache.context.metrics.add_estimated_misses(tuner.take_estimated_misses());
             cache.state.lock().pool.set_frequency_weight(tuner.get_weight());

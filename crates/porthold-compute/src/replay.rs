@@ -166,7 +166,7 @@ impl Replayer {
             if index > 0 {
                 yield_now().await;
             }
-            self.cache_writer.apply(chunk)?;
+            self.cache_writer.apply_with_yields(chunk).await?;
         }
         Ok(())
     }

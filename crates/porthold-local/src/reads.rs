@@ -80,8 +80,14 @@ impl Reader {
         output: &mut [u8],
     ) -> Option<Lsn> {
         let page_lsn = self.channel.view.read_page(snapshot.lsn(), page, offset, output)?;
-        self.channel.statistics.hit_count += 1;
+        self.count_hits(1);
         Some(page_lsn)
+    }
+
+    #[inline(always)]
+    fn count_hits(&mut self, hit_count: u64) {
+        self.channel.statistics.hit_count += hit_count;
+        self.channel.view.count_hits(hit_count);
     }
 
     /// As [`Self::try_read`], and also of a page that a scan has loaded, whose next read otherwise asks
@@ -94,7 +100,7 @@ impl Reader {
         output: &mut [u8],
     ) -> Option<Lsn> {
         let page_lsn = self.channel.view.read_scanned_page(snapshot.lsn(), page, offset, output)?;
-        self.channel.statistics.hit_count += 1;
+        self.count_hits(1);
         Some(page_lsn)
     }
 
@@ -115,7 +121,7 @@ impl Reader {
             .view
             .read_batch(snapshot.lsn(), slices, output, page_lsns, |_| has_missed = true);
         if !has_missed {
-            self.channel.statistics.hit_count += slices.len() as u64;
+            self.count_hits(slices.len() as u64);
         }
         !has_missed
     }
@@ -195,7 +201,7 @@ impl Reader {
             misses.reserve(slices.len() - miss.index);
             misses.push(miss);
         });
-        self.channel.statistics.hit_count += (slices.len() - misses.len()) as u64;
+        self.count_hits((slices.len() - misses.len()) as u64);
         if misses.is_empty() {
             return Ok(None);
         }

@@ -13,6 +13,8 @@ use crate::request::Miss;
 const PIPELINE_WIDTH: usize = 16;
 /// The node changes its epoch with three stores, unless it is descheduled between them.
 const MAX_POSITION_ATTEMPTS: usize = 1000;
+/// Hits are reported to the node at least this many at a time, or when the reader closes.
+const HIT_REPORT_COUNT: u64 = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -25,6 +27,23 @@ pub(crate) struct View {
     position: LogPosition,
     /// The cache's count at the last handshake.
     revocation_count: u64,
+    unreported_hits: UnreportedHits,
+}
+
+/// A clone has none, so that no hit is reported twice.
+#[derive(Default)]
+struct UnreportedHits(u64);
+
+impl Clone for UnreportedHits {
+    fn clone(&self) -> Self {
+        Self(0)
+    }
+}
+
+impl Drop for View {
+    fn drop(&mut self) {
+        self.report_hits();
+    }
 }
 
 impl View {
@@ -123,6 +142,23 @@ impl View {
         let are_tokens_valid = cache.is_token_valid(token) && cache.is_token_valid(min_lsn);
         (position.accepts_lsn(lsn, token) && are_tokens_valid && cache.is_readable(lsn))
             .then_some(lsn)
+    }
+
+    /// Counts hits for the node's metrics.
+    #[inline(always)]
+    pub fn count_hits(&mut self, hit_count: u64) {
+        self.unreported_hits.0 += hit_count;
+        if self.unreported_hits.0 >= HIT_REPORT_COUNT {
+            self.report_hits();
+        }
+    }
+
+    #[cold]
+    fn report_hits(&mut self) {
+        let hit_count = std::mem::take(&mut self.unreported_hits.0);
+        if let Some(cache) = self.cache.as_ref().filter(|_| hit_count > 0) {
+            cache.report_hits(hit_count);
+        }
     }
 
     pub fn contains_page(&self, page: PageId) -> bool {

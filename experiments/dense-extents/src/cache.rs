@@ -17,7 +17,7 @@ pub struct SimulatedCache {
 
 impl SimulatedCache {
     pub fn new(capacity: usize) -> Self {
-        let mut policy = EvictionPolicy::default();
+        let mut policy = EvictionPolicy::new(capacity, false);
         policy.set_capacity(capacity);
         let frames = vec![Default::default(); capacity];
         Self { policy, tuner: Tuner::new(capacity), table: FxHashMap::default(), frames }

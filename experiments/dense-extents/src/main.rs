@@ -3,6 +3,8 @@
 #[path = "../../../crates/porthold-cache/src/eviction/policy.rs"]
 #[allow(dead_code)]
 mod policy;
+#[path = "../../../crates/porthold-cache/src/eviction/queue.rs"]
+mod queue;
 #[path = "../../../crates/porthold-cache/src/eviction/shadow.rs"]
 mod shadow;
 #[path = "../../../crates/porthold-cache/src/eviction/tuner.rs"]

@@ -7,11 +7,12 @@
 //! A **copy** is a page that a copy source keeps too, so that a miss of it is cheap. Copies age faster than
 //! other pages. The two kinds thus share the frames by demand, with no fixed partition.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use porthold_core::PageId;
 
+use super::queue::BlockQueue;
 use crate::frames::{FREQUENCY_COUNT, FrameId, Usage};
 use crate::hash::{hash_page, hash_to_index};
 use crate::memory::{PrefaultedArray, prefetch_line};
@@ -35,6 +36,8 @@ const FIRST_COPY_CLASS: usize = FREQUENCY_COUNT;
 const CLASS_COUNT: usize = 2 * FREQUENCY_COUNT;
 /// Bounds the frames refiled for one eviction, and so the time under the cache's lock.
 const MAX_REFILE_COUNT: usize = 512;
+/// Likewise bounds the obsolete entries that one eviction drops.
+const MAX_SKIP_COUNT: usize = 512;
 /// The entries that each removal visits while a quarter of the frames have an obsolete one.
 const COMPACTION_STEPS: usize = 16;
 const GHOST_FREQUENCY_MASK: u32 = 7;
@@ -79,7 +82,7 @@ struct Cursor {
 #[derive(Default)]
 pub(crate) struct EvictionPolicy {
     /// By class, then by tick. No queue is empty.
-    queues: [BTreeMap<i64, VecDeque<Entry>>; CLASS_COUNT],
+    queues: [BTreeMap<i64, BlockQueue<Entry>>; CLASS_COUNT],
     /// By frame, how many times it has been removed.
     removal_counts: PrefaultedArray<u32>,
     /// Above the index of every frame that has been tracked.
@@ -92,28 +95,42 @@ pub(crate) struct EvictionPolicy {
     tick_length: usize,
     insertions_in_tick: usize,
     pub(crate) weight: usize,
-    /// Whether [`Self::set_capacity`] commits the tables, in huge pages. Each miss accesses them at random.
-    pub(crate) preallocates: bool,
+    /// Whether the tables are committed before their use, in huge pages. Each miss accesses them at random.
+    preallocates: bool,
     pub(crate) copy_filter: Option<CopyFilter>,
 }
 
 impl EvictionPolicy {
-    pub(crate) fn set_capacity(&mut self, frame_count: usize) {
-        self.tick_length = frame_count / TICKS_PER_TURNOVER;
-        self.ghosts = self.create_table(2 * frame_count + 1);
-        if frame_count >= self.removal_counts.len() {
-            let mut counts = self.create_table(frame_count + 1);
-            counts[..self.frame_count].copy_from_slice(&self.removal_counts[..self.frame_count]);
-            self.removal_counts = counts;
+    /// Reserves address space for `max_frame_count` frames. Call [`Self::set_capacity`] next.
+    pub(crate) fn new(max_frame_count: usize, preallocates: bool) -> Self {
+        let removal_counts = PrefaultedArray::new(max_frame_count);
+        if preallocates {
+            removal_counts.request_huge_pages();
         }
+        Self { removal_counts, preallocates, ..Self::default() }
     }
 
-    fn create_table(&self, length: usize) -> PrefaultedArray<u32> {
-        let mut table = PrefaultedArray::new(length);
-        if self.preallocates {
-            table.commit_huge_pages();
+    pub(crate) fn set_capacity(&mut self, frame_count: usize) {
+        self.replace_ghosts(Self::create_ghosts(frame_count, self.preallocates));
+    }
+
+    /// Returns a table for [`Self::replace_ghosts`].
+    pub(crate) fn create_ghosts(frame_count: usize, preallocates: bool) -> PrefaultedArray<u32> {
+        let mut ghosts = PrefaultedArray::new(2 * frame_count + 1);
+        if preallocates {
+            ghosts.commit_huge_pages();
         }
-        table
+        ghosts
+    }
+
+    /// Sets the capacity to that of `ghosts`. Returns the previous table, which takes long to drop.
+    pub(crate) fn replace_ghosts(&mut self, ghosts: PrefaultedArray<u32>) -> PrefaultedArray<u32> {
+        let frame_count = ghosts.len() / 2;
+        self.tick_length = frame_count / TICKS_PER_TURNOVER;
+        if self.preallocates {
+            self.removal_counts.commit_ahead(frame_count * size_of::<u32>());
+        }
+        std::mem::replace(&mut self.ghosts, ghosts)
     }
 
     /// Returns the tick that reads record.
@@ -249,7 +266,7 @@ impl EvictionPolicy {
     /// removal counts.
     pub(crate) fn predict_victims(&self) -> impl Iterator<Item = FrameId> {
         let queue = self.choose_queue(false).map(|(class, tick)| &self.queues[class][&tick]);
-        let frames = queue.into_iter().flatten().map(|entry| entry.frame);
+        let frames = queue.into_iter().flat_map(BlockQueue::iter).map(|entry| entry.frame);
         frames.inspect(|&frame| self.prefetch_removal_count(frame))
     }
 
@@ -257,10 +274,11 @@ impl EvictionPolicy {
         prefetch_line(self.removal_counts.as_ptr().wrapping_add(frame.0 as usize));
     }
 
-    /// Chooses a frame to evict and stops tracking it.
+    /// Chooses a frame to evict and stops tracking it. Returns `None` if none is tracked, or if it has
+    /// found only obsolete entries, as may happen after many removals.
     pub(crate) fn evict(&mut self, frames: &impl FrameUsage) -> Option<FrameId> {
-        let mut refile_count = 0;
-        loop {
+        let (mut refile_count, mut skip_count) = (0, 0);
+        while skip_count < MAX_SKIP_COUNT {
             let is_out_of_time = refile_count >= MAX_REFILE_COUNT;
             let (class, tick) = self.choose_queue(is_out_of_time)?;
             let queue = self.queues[class].get_mut(&tick)?;
@@ -270,6 +288,7 @@ impl EvictionPolicy {
             }
             if self.removal_counts[entry.frame.0 as usize] != entry.removal_count {
                 self.obsolete_count -= 1;
+                skip_count += 1;
                 continue;
             }
             let page = frames.get_page(entry.frame);
@@ -283,6 +302,7 @@ impl EvictionPolicy {
             *ghost = fingerprint | (class % FREQUENCY_COUNT).min(2) as u32;
             return Some(entry.frame);
         }
+        None
     }
 }
 
@@ -293,12 +313,26 @@ mod tests {
     const FRAME_COUNT: u32 = 4096;
 
     fn list_entries(policy: &EvictionPolicy) -> impl Iterator<Item = &Entry> {
-        policy.queues.iter().flat_map(BTreeMap::values).flatten()
+        policy.queues.iter().flat_map(BTreeMap::values).flat_map(BlockQueue::iter)
+    }
+
+    #[test]
+    fn eviction_drops_a_bounded_number_of_obsolete_entries() {
+        let mut policy = EvictionPolicy::new(FRAME_COUNT as usize, false);
+        policy.set_capacity(FRAME_COUNT as usize);
+        let insert_page = |index| {
+            let page = PageId(u64::from(index));
+            (page, policy.insert(FrameId(index), page, Placement::Ordinary))
+        };
+        let frames = Vec::from_iter((0..FRAME_COUNT).map(insert_page));
+        (0..FRAME_COUNT / 4).for_each(|index| policy.remove(FrameId(index)));
+        assert_eq!(policy.evict(&frames), None);
+        assert_eq!(policy.obsolete_count, FRAME_COUNT as usize / 4 - MAX_SKIP_COUNT);
     }
 
     #[test]
     fn removal_drops_a_bounded_number_of_entries_and_keeps_their_total_bounded() {
-        let mut policy = EvictionPolicy::default();
+        let mut policy = EvictionPolicy::new(FRAME_COUNT as usize, false);
         policy.set_capacity(FRAME_COUNT as usize);
         for index in 0..FRAME_COUNT {
             policy.insert(FrameId(index), PageId(index.into()), Placement::Ordinary);

@@ -25,7 +25,7 @@ pub(crate) struct ShadowCache {
 
 impl ShadowCache {
     pub(crate) fn new(capacity: usize, weight: usize) -> Self {
-        let mut policy = EvictionPolicy::default();
+        let mut policy = EvictionPolicy::new(capacity.max(1), false);
         policy.set_capacity(capacity);
         policy.weight = weight;
         Self { policy, table: FxHashMap::default(), frames: Vec::new(), capacity: capacity.max(1) }

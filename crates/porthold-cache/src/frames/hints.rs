@@ -1,12 +1,12 @@
 //! What attached readers tell eviction. It is the only memory that they can write, so any value is
-//! valid, and can change only which pages are cached (invariant 18).
+//! valid, and can change only which pages are cached, and the count of reads (invariant 18).
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::header::FrameId;
 use super::usage::{FREQUENCY_COUNT, Usage};
 use crate::memory::{MappedValue, Region, prefetch_line};
-use crate::sampling::SampleSlots;
+use crate::sampling::AttachedReads;
 use crate::sync::AtomicU32;
 
 /// A hint holds the tick of the last read, and above it the number of ticks that had one.
@@ -17,14 +17,14 @@ const MAX_COUNT: u32 = FREQUENCY_COUNT as u32 - 1;
 pub(crate) struct UsageHints {
     /// One hint for each frame, or 0.
     pub(crate) frames: Region,
-    pub(crate) sample: MappedValue<SampleSlots>,
+    pub(crate) reads: MappedValue<AttachedReads>,
     /// Until a reader attaches, eviction saves the cache miss of loading a hint.
     has_readers: AtomicBool,
 }
 
 impl UsageHints {
-    pub(crate) fn new(frames: Region, sample: Region) -> Self {
-        Self { frames, sample: MappedValue::new(sample), has_readers: AtomicBool::new(false) }
+    pub(crate) fn new(frames: Region, reads: Region) -> Self {
+        Self { frames, reads: MappedValue::new(reads), has_readers: AtomicBool::new(false) }
     }
 
     pub(crate) fn expect_readers(&self) {

@@ -119,7 +119,6 @@ fn reads_are_exact_while_the_cache_is_resized() {
     explore(true, || {
         run_scenario(8 << 10, 5, |pool, lsn| {
             pool.set_capacity(if lsn % 2 == 0 { 128 } else { lsn << 13 }).unwrap();
-            pool.release_frames(pool.frame_limit()..pool.allocated_count().max(pool.frame_limit()));
         });
     });
 }

@@ -28,7 +28,7 @@ mod reservation;
 pub(crate) mod state;
 mod table;
 #[cfg(test)]
-mod test_pages;
+pub(crate) mod test_pages;
 mod undo;
 mod usage;
 mod writer;

@@ -228,7 +228,9 @@ const SCENARIOS: [Scenario; 15] = [
         name: "guard beside the first use of a frame that an earlier process left",
         prepare: |writer| {
             let pool = &mut writer.cache().0.state.lock().pool;
-            pool.writer.rehash(1, 1);
+            pool.writer.begin_rehash(1);
+            pool.writer.rehash_frames(0..1);
+            pool.writer.end_rehash();
             pool.table().get_header(FrameId(1)).next_link.set(u32::MAX);
         },
         write: |writer| install(writer, 1),

@@ -4,6 +4,8 @@
 //! at or above every snapshot. So its `page_lsn` is the page's last-written LSN, and one lookup decides a
 //! read (invariant 2). The hash chains are only a hint to readers, who validate the frame itself.
 
+use std::ops::Range;
+
 use porthold_core::PageId;
 
 use super::control::ControlBlock;
@@ -13,7 +15,7 @@ use super::state::{UNLINKED, get_generation};
 use super::undo::{RING_BYTES, UndoLog};
 use super::usage::Usage;
 use crate::hash::hash_to_index;
-use crate::memory::{MappedValue, Region, prefetch_line};
+use crate::memory::{HUGE_PAGE_BYTES, MappedValue, Region, prefetch_line};
 use crate::read_options::Slice;
 use crate::sync::AtomicU32;
 
@@ -109,7 +111,21 @@ impl FrameTable {
 
     #[inline(always)]
     pub(super) fn get_bucket(&self, page: PageId) -> &AtomicU32 {
-        &self.buckets.as_atomics()[hash_to_index(page, self.control.bucket_count.get() as usize)]
+        self.get_bucket_among(page, self.control.bucket_count.get() as usize)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_bucket_among(&self, page: PageId, bucket_count: usize) -> &AtomicU32 {
+        &self.buckets.as_atomics()[hash_to_index(page, bucket_count)]
+    }
+
+    /// Commits the buckets that a growth to `bucket_count` adds. It blocks, and needs no lock.
+    pub(crate) fn commit_buckets(&self, bucket_count: usize) {
+        let count_huge_pages = |count: usize| count * size_of::<u32>() / HUGE_PAGE_BYTES;
+        let old_count = self.control.bucket_count.get() as usize;
+        for index in count_huge_pages(old_count)..count_huge_pages(bucket_count) {
+            self.buckets.populate(index * HUGE_PAGE_BYTES, true);
+        }
     }
 
     #[inline(always)]
@@ -117,10 +133,12 @@ impl FrameTable {
         frame.0 as usize * self.page_size
     }
 
-    /// Returns the frames of the hash chain of `page`.
+    /// Returns the frames of the hash chain that starts at `link`.
     #[inline(always)]
-    pub(super) fn walk_chain(&self, page: PageId) -> impl Iterator<Item = FrameId> {
-        let mut link = self.get_bucket(page);
+    pub(super) fn walk_chain<'a>(
+        &'a self,
+        mut link: &'a AtomicU32,
+    ) -> impl Iterator<Item = FrameId> {
         std::iter::from_fn(move || {
             let (frame, header) = self.follow_link(link)?;
             link = &header.next_link;
@@ -130,14 +148,14 @@ impl FrameTable {
 
     #[inline(always)]
     pub(crate) fn find_frame(&self, page: PageId) -> Option<FrameId> {
-        let mut chain = self.walk_chain(page).take(MAX_CHAIN_STEPS);
+        let mut chain = self.walk_chain(self.get_bucket(page)).take(MAX_CHAIN_STEPS);
         chain.find(|&frame| self.get_header(frame).page.get() == page.0)
     }
 
-    /// Returns the frequency and page of each linked frame below `frame_count`. A frame that changes
+    /// Returns the frequency and page of each linked frame among `frames`. A frame that changes
     /// meanwhile may be left out, or give its previous page.
-    pub(crate) fn list_pages(&self, frame_count: u32) -> impl Iterator<Item = (u8, PageId)> {
-        let frames = (0..frame_count).map(FrameId);
+    pub(crate) fn list_pages(&self, frames: Range<u32>) -> impl Iterator<Item = (u8, PageId)> {
+        let frames = frames.map(FrameId);
         frames.filter(|&frame| self.get_header(frame).state.get() != UNLINKED).map(|frame| {
             let header = self.get_header(frame);
             let mut usage = header.load_usage();

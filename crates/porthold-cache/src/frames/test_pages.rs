@@ -5,10 +5,10 @@ use porthold_core::{Lsn, PageId, PageImage, PageMut, Redo, Result};
 use crate::eviction::Placement;
 use crate::pool::FramePool;
 
-pub(super) const PAGE_SIZE: usize = 64;
+pub(crate) const PAGE_SIZE: usize = 64;
 
 /// Fills the page with the record's one byte, half in each way.
-pub(super) struct FillRedo;
+pub(crate) struct FillRedo;
 
 impl Redo for FillRedo {
     fn apply(&self, record: &[u8], page: &mut dyn PageMut) -> Result<()> {
@@ -19,12 +19,12 @@ impl Redo for FillRedo {
 }
 
 /// Every LSN changes every page, to this byte.
-pub(super) fn compute_byte(page: u64, lsn: u64) -> u8 {
+pub(crate) fn compute_byte(page: u64, lsn: u64) -> u8 {
     (page * 80 + lsn) as u8
 }
 
 /// Caches `page` as of `lsn`, unless it is resident.
-pub(super) fn install_page(pool: &mut FramePool, page: u64, lsn: u64) {
+pub(crate) fn install_page(pool: &mut FramePool, page: u64, lsn: u64) {
     let page_lsn = Lsn(lsn);
     let bytes = vec![compute_byte(page, lsn); PAGE_SIZE].into();
     let image = PageImage { page: PageId(page), page_lsn, through_lsn: page_lsn, bytes };

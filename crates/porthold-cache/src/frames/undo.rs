@@ -14,7 +14,7 @@ use bytemuck::{Pod, Zeroable};
 use porthold_core::Lsn;
 
 use super::header::Version;
-use crate::memory::Region;
+use crate::memory::{HUGE_PAGE_BYTES, Region};
 use crate::sync::{AtomicU64, CacheAligned, fence};
 
 pub(crate) const MAX_UNDO_BYTES: u64 = 256 << 20;
@@ -148,23 +148,33 @@ impl UndoLog<'_> {
 /// The write side of an undo log. `FrameWriter` owns the only one.
 pub(super) struct UndoWriter {
     pub(super) end_position: u64,
+    /// The ring's bytes from the capacity to here may have memory.
+    release_end: u64,
 }
 
 impl UndoWriter {
     pub(super) fn new() -> Self {
-        Self { end_position: 8 }
+        Self { end_position: 8, release_end: 0 }
     }
 
     /// Drops every entry and sets the ring's size to `capacity`: zero or a power of two.
     pub(super) fn resize(&mut self, log: UndoLog<'_>, capacity: u64) {
-        let previous_capacity = log.control.capacity.get();
-        if capacity != previous_capacity {
+        if capacity != log.control.capacity.get() {
             log.control.live_position.set(self.end_position);
             fence(Release);
             log.control.capacity.set(capacity);
-            // SAFETY: nothing borrows the ring.
-            unsafe { log.ring.release(capacity as usize..previous_capacity as usize) };
+            self.release_end = self.release_end.max(capacity);
         }
+    }
+
+    /// Frees a part of the memory above the capacity. Returns whether more remains.
+    pub(super) fn release_chunk(&mut self, log: UndoLog<'_>) -> bool {
+        let capacity = log.control.capacity.get();
+        let start = self.release_end.saturating_sub(HUGE_PAGE_BYTES as u64).max(capacity);
+        // SAFETY: nothing borrows the ring.
+        unsafe { log.ring.release(start as usize..self.release_end as usize) };
+        self.release_end = start;
+        start > capacity
     }
 
     /// Returns the entry's position, or `NO_POSITION` if it is too large for the ring.

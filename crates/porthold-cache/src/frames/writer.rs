@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 
-use porthold_core::{Lsn, PageId, PageMut, Result};
+use porthold_core::{Lsn, PageId, PageMut, Result, prefetch_line};
 
 use super::checksum::{ImageHash, hash_identity, hash_image};
 use super::guard::PageGuard;
@@ -18,7 +18,7 @@ use super::reservation::ReservedFrame;
 use super::state::{POISONED, UNLINKED};
 use super::table::FrameTable;
 use super::undo::{CHECKPOINT_INTERVAL, UndoWriter};
-use crate::memory::SequentialPrefaulter;
+use crate::memory::{HUGE_PAGE_BYTES, SequentialPrefaulter};
 use crate::sync::{AtomicU32, fence};
 
 pub(crate) struct FrameWriter {
@@ -29,6 +29,8 @@ pub(crate) struct FrameWriter {
     staging: Box<[u8]>,
     /// Present if the frames are in shared memory, and so carry checksums.
     checksum_seed: Option<u64>,
+    /// During a rehash, the number of buckets for which a frame may still be linked.
+    previous_bucket_count: Option<usize>,
 }
 
 impl FrameWriter {
@@ -40,6 +42,7 @@ impl FrameWriter {
             undo: UndoWriter::new(),
             undo_prefaulter: SequentialPrefaulter::new(0),
             checksum_seed,
+            previous_bucket_count: None,
         }
     }
 
@@ -49,7 +52,25 @@ impl FrameWriter {
 
     /// Returns the frame linked for `page`, current or stale.
     pub(crate) fn find_frame(&self, page: PageId) -> Option<FrameId> {
-        self.table.walk_chain(page).find(|&frame| self.table.get_header(frame).page.get() == page.0)
+        let has_page = |&frame: &FrameId| self.table.get_header(frame).page.get() == page.0;
+        let search_chain = |bucket| self.table.walk_chain(bucket).find(has_page);
+        search_chain(self.table.get_bucket(page))
+            .or_else(|| search_chain(self.get_previous_bucket(page)?))
+    }
+
+    fn get_previous_bucket(&self, page: PageId) -> Option<&AtomicU32> {
+        Some(self.table.get_bucket_among(page, self.previous_bucket_count?))
+    }
+
+    /// Returns the link to `frame` in the chain that starts at `link`.
+    fn find_link<'a>(&'a self, mut link: &'a AtomicU32, frame: FrameId) -> Option<&'a AtomicU32> {
+        loop {
+            let next = load_link(link)?;
+            if next == frame {
+                return Some(link);
+            }
+            link = &self.table.get_header(next).next_link;
+        }
     }
 
     pub(crate) fn get_image(&self, frame: FrameId) -> &[u8] {
@@ -190,12 +211,15 @@ impl FrameWriter {
         let section = WriteSection::begin(self.table.get_header(frame));
         section.0.state.set(UNLINKED);
         section.0.checksum.set(0);
-        let mut link = self.table.get_bucket(PageId(section.0.page.get()));
-        while load_link(link) != Some(frame) {
-            let next = load_link(link).expect("a linked frame is in its chain");
-            link = &self.table.get_header(next).next_link;
-        }
-        store_link(link, load_link(&section.0.next_link));
+        self.remove_from_chain(frame);
+    }
+
+    fn remove_from_chain(&self, frame: FrameId) {
+        let header = self.table.get_header(frame);
+        let page = PageId(header.page.get());
+        let link = self.find_link(self.table.get_bucket(page), frame);
+        let link = link.or_else(|| self.find_link(self.get_previous_bucket(page)?, frame));
+        store_link(link.expect("a linked frame is in its chain"), load_link(&header.next_link));
     }
 
     pub(crate) fn has_guard(&self, frame: FrameId) -> bool {
@@ -214,23 +238,60 @@ impl FrameWriter {
         PageGuard { table, frame, page_lsn }
     }
 
-    /// Rebuilds the chains of the frames below `frame_count` over `bucket_count` buckets.
-    pub(crate) fn rehash(&mut self, bucket_count: usize, frame_count: u32) {
-        let buckets = self.table.buckets.as_atomics::<AtomicU32>();
-        for bucket in &buckets[..self.table.control.bucket_count.get() as usize] {
-            store_link(bucket, None);
-        }
+    /// Starts using `bucket_count` buckets. Until a frame has been rehashed, only the writer finds it.
+    pub(crate) fn begin_rehash(&mut self, bucket_count: usize) {
+        assert!(!self.is_rehashing());
+        self.previous_bucket_count = Some(self.table.control.bucket_count.get() as usize);
         self.table.control.bucket_count.set(bucket_count as u64);
-        for frame in (0..frame_count).map(FrameId) {
-            if self.table.get_header(frame).state.get() != UNLINKED {
-                self.link(frame);
-            }
+    }
+
+    pub(crate) fn is_rehashing(&self) -> bool {
+        self.previous_bucket_count.is_some()
+    }
+
+    /// Moves a linked frame to the chain in which readers look for it, if it is in another.
+    #[inline]
+    pub(crate) fn rehash_frame(&mut self, frame: FrameId) {
+        let page = PageId(self.table.get_header(frame).page.get());
+        if self.is_rehashing() && self.find_link(self.table.get_bucket(page), frame).is_none() {
+            self.remove_from_chain(frame);
+            self.link(frame);
         }
     }
 
+    /// Rehashes the linked frames among `frames`.
+    pub(crate) fn rehash_frames(&mut self, frames: Range<u32>) {
+        let is_linked = |&frame: &FrameId| self.table.get_header(frame).state.get() != UNLINKED;
+        let frames = Vec::from_iter(frames.map(FrameId).filter(is_linked));
+        for &frame in &frames {
+            let page = PageId(self.table.get_header(frame).page.get());
+            self.table.prefetch_bucket(page);
+            self.get_previous_bucket(page).inspect(|&bucket| prefetch_line(bucket));
+        }
+        frames.into_iter().for_each(|frame| self.rehash_frame(frame));
+    }
+
+    /// Every linked frame must have been rehashed.
+    pub(crate) fn end_rehash(&mut self) {
+        self.previous_bucket_count = None;
+    }
+
+    /// After a shrink, the caller frees the memory with [`Self::release_undo_chunk`].
     pub(crate) fn resize_undo(&mut self, capacity_bytes: u64) {
         self.undo.resize(self.table.get_undo_log(), capacity_bytes);
         self.undo_prefaulter = SequentialPrefaulter::new(capacity_bytes as usize);
+    }
+
+    /// Frees a part of the undo log's memory above its capacity. Returns whether more remains.
+    pub(crate) fn release_undo_chunk(&mut self) -> bool {
+        self.undo.release_chunk(self.table.get_undo_log())
+    }
+
+    /// Frees the headers that an earlier process left from about `start`, which this one has never used.
+    pub(crate) fn release_unused_headers(&mut self, start: u32) {
+        let offset = (start as usize * size_of::<FrameHeader>()).next_multiple_of(HUGE_PAGE_BYTES);
+        // SAFETY: headers are accessed only as atomics.
+        unsafe { self.table.headers.release(offset..usize::MAX) };
     }
 
     /// Frees what an earlier process left in the frames from `start`, which this one has never used.
@@ -261,7 +322,7 @@ impl FrameWriter {
         }
     }
 
-    /// Maps the shared file over `frames` again, which must have space in it.
+    /// Maps the shared file over `frames` again. Each needs space in it before its next use.
     pub(crate) fn remap_images(
         &mut self,
         frames: Range<u32>,

@@ -152,8 +152,13 @@ impl<T: Pod> PrefaultedArray<T> {
     /// As [`Self::commit_all`], in huge pages, so that a random access needs no walk of the page table.
     /// Call it before the array is used: the first touch of a huge page takes milliseconds.
     pub fn commit_huge_pages(&mut self) {
-        self.region.request_huge_pages();
+        self.request_huge_pages();
         self.commit_all();
+    }
+
+    /// Makes later commits use huge pages.
+    pub fn request_huge_pages(&self) {
+        self.region.request_huge_pages();
     }
 
     /// Precedes a write at a random index. Once they have touched about an eighth of the array's

@@ -7,24 +7,22 @@ use std::sync::Arc;
 use porthold_core::{Error, LogPosition, PageId, Result, prefetch_line_for_write};
 use smallvec::SmallVec;
 
+use super::free_frames::FreeFrames;
 use super::liveness::LivenessGuard;
 use super::prefault::Prefaulter;
 use super::reader_files::ReaderFiles;
-use super::shared_file::{FrameLayout, MAX_FRAME_COUNT, Marker, SharedFile, count_max_frames};
+use super::shared_file::{FrameLayout, Marker, SharedFile, count_max_frames};
 use super::stale_generation::StaleGeneration;
 use crate::config::CacheConfig;
-use crate::eviction::{EvictionPolicy, FrameUsage};
+use crate::eviction::{BlockQueue, EvictionPolicy, FrameUsage};
 use crate::frames::state::{UNLINKED, get_next_generation};
 use crate::frames::{
-    BUCKETS_PER_FRAME, FrameHeader, FrameId, FrameRegions, FrameTable, FrameWriter, MAX_UNDO_BYTES,
-    ReservedFrame, Usage,
+    FrameHeader, FrameId, FrameRegions, FrameTable, FrameWriter, ReservedFrame, Usage,
 };
 use crate::memory::SharedTable;
 
-/// The undo log takes at most this fraction of the capacity.
-const UNDO_DIVISOR: u64 = 16;
 /// Frames for which space is reserved in the shared file at a time.
-const FILE_CHUNK_FRAMES: u32 = 256;
+pub(super) const FILE_CHUNK_FRAMES: u32 = 256;
 /// A pass visits and sorts this many frames in the time that indexing one logged link takes.
 const FRAMES_PER_LOGGED_LINK: u32 = 4;
 
@@ -34,32 +32,38 @@ const FRAMES_PER_VICTIM: u32 = 1024;
 const MAX_VICTIM_COUNT: u32 = 16;
 
 /// Every frame below `allocated_count` is in exactly one of: the hash table (and the eviction
-/// policy), `free`, `retired`, a [`ReservedFrame`], or, at or above `frame_limit`, none.
+/// policy), `free`, `retired`, or a [`ReservedFrame`]. Of the others, only one that was reserved before a
+/// shrink is in any.
 pub(crate) struct FramePool {
     pub(crate) writer: FrameWriter,
     pub(crate) policy: EvictionPolicy,
-    free: Vec<FrameId>,
+    pub(super) free: FreeFrames,
     /// Unlinked frames that a guard may still borrow.
     pub(super) retired: VecDeque<FrameId>,
-    allocated_count: u32,
-    frame_limit: u32,
+    /// At most `frame_limit`.
+    pub(super) allocated_count: u32,
+    pub(super) frame_limit: u32,
+    /// This process has taken over the headers below this. A shrink does not lower it.
+    pub(super) adopted_count: u32,
+    /// The last frame that was evicted without the policy.
+    fallback_victim: FrameId,
     resident_count: u64,
     pub(super) reserved_count: u64,
     /// See [`Self::drain_link_log`].
-    link_log: Option<Vec<PageId>>,
+    link_log: Option<BlockQueue<PageId>>,
     /// The links that may be logged before the log is dropped.
     link_log_budget: u32,
     /// The pages and frames examined for discards.
     pub(crate) discard_visit_count: u64,
     eviction_count: u64,
-    prefaulter: Prefaulter,
+    pub(super) prefaulter: Prefaulter,
     pub(super) corrupt_count: u64,
     /// Declared before `file`, so that it is dropped before the lock on that is released.
     _liveness: Option<LivenessGuard>,
-    file: Option<SharedFile>,
+    pub(super) file: Option<SharedFile>,
     pub(crate) reader_files: Option<Arc<ReaderFiles>>,
     /// The frames below this have space in `file`.
-    backed_count: u32,
+    pub(super) backed_count: u32,
     /// What an earlier process left in `file`, until its history is checked or the file changes.
     pub(super) saved_marker: Option<Marker>,
     /// The position of the published LSN, if it is proved.
@@ -129,11 +133,13 @@ impl FramePool {
         let inherited_count = saved_marker.map_or(0, |marker| marker.frame_count);
         let mut pool = Self {
             writer,
-            policy: EvictionPolicy::default(),
-            free: Vec::new(),
+            policy: EvictionPolicy::new(max_frame_count, config.preallocate),
+            free: FreeFrames::default(),
             retired: VecDeque::new(),
             allocated_count: 0,
             frame_limit: 0,
+            adopted_count: 0,
+            fallback_victim: FrameId(0),
             resident_count: 0,
             reserved_count: 0,
             link_log: None,
@@ -150,11 +156,11 @@ impl FramePool {
             position: None,
             stale_generation: None,
         };
-        pool.policy.preallocates = config.preallocate;
         pool.set_capacity(capacity_bytes)?;
         if let Some(marker) = pool.saved_marker {
             pool.table().control.generation.set(get_next_generation(marker.generation));
             pool.writer.release_unused_images(pool.frame_limit);
+            pool.writer.release_unused_headers(pool.frame_limit);
         }
         Ok(pool)
     }
@@ -209,7 +215,7 @@ impl FramePool {
     /// Starts loading what the next `count` reservations write. Another core has often freed those frames.
     #[inline]
     pub(crate) fn prefetch_free_frames(&self, count: usize) {
-        for &frame in self.free.iter().rev().take(count) {
+        for frame in self.free.predict_frames().take(count) {
             prefetch_line_for_write(self.table().get_header(frame));
         }
     }
@@ -246,42 +252,6 @@ impl FramePool {
         self.allocated_count
     }
 
-    /// Sets the capacity. After shrinking, the caller passes the frames above the new limit to
-    /// [`Self::release_frames`] before it sets the capacity again.
-    pub(crate) fn set_capacity(&mut self, capacity_bytes: u64) -> Result<()> {
-        let undo_budget = (capacity_bytes / UNDO_DIVISOR).min(MAX_UNDO_BYTES);
-        let undo_bytes = undo_budget.checked_ilog2().map_or(0, |exponent| 1 << exponent);
-        let frame_count = (capacity_bytes - undo_bytes) / self.table().page_size() as u64;
-        let frame_limit = frame_count.min(MAX_FRAME_COUNT) as u32;
-        let regained = self.frame_limit..frame_limit.min(self.allocated_count);
-        if let Some(file) = self.file.as_ref().filter(|_| !regained.is_empty()) {
-            let uses_huge_pages = self.prefaulter.has_threads();
-            let allocation = file.allocate_frames(regained.clone());
-            allocation
-                .and_then(|()| self.writer.remap_images(regained.clone(), uses_huge_pages))
-                .map_err(|error| {
-                Error::Invalid(format!(
-                    "cache_size={capacity_bytes} does not fit in shared memory: {error}"
-                ))
-            })?;
-        }
-        self.backed_count = self.allocated_count;
-        self.writer.resize_undo(undo_bytes);
-        self.free.retain(|frame| frame.0 < frame_limit);
-        self.retired.make_contiguous().sort_unstable();
-        let regained = regained.map(FrameId).filter(|&frame| !self.writer.is_reserved(frame));
-        self.free.extend(regained.filter(|frame| self.retired.binary_search(frame).is_err()));
-        self.frame_limit = frame_limit;
-        self.table().control.frame_limit.set(frame_limit);
-        self.policy.set_capacity(frame_limit as usize);
-        self.prefaulter.advance(self.writer.table(), self.allocated_count, frame_limit);
-        let bucket_count = frame_limit as usize * BUCKETS_PER_FRAME;
-        if bucket_count as u64 > self.table().control.bucket_count.get() {
-            self.writer.rehash(bucket_count, self.allocated_count);
-        }
-        Ok(())
-    }
-
     /// Returns whether a linked frame belongs to the stale generation that may still be used.
     pub(super) fn is_reusable(&self, frame: FrameId) -> bool {
         self.stale_generation.is_some_and(|stale| stale.contains(self.table().get_header(frame)))
@@ -297,32 +267,16 @@ impl FramePool {
         frames: Range<u32>,
         predicate: impl Fn(&Self, FrameId) -> bool,
     ) {
-        for frame in frames.map(FrameId) {
-            if self.table().get_header(frame).state.get() != UNLINKED && predicate(self, frame) {
-                self.remove(frame);
-            }
+        let is_selected = |&frame: &FrameId| self.is_linked(frame) && predicate(self, frame);
+        let frames = Vec::from_iter(frames.map(FrameId).filter(is_selected));
+        for &frame in &frames {
+            self.table().prefetch_bucket(self.table().get_page(frame));
         }
+        frames.into_iter().for_each(|frame| self.remove(frame));
     }
 
-    /// Empties `frames`, which are at or above the limit, and frees their memory.
-    pub(crate) fn release_frames(&mut self, frames: Range<u32>) {
-        assert!(frames.start >= self.frame_limit);
-        self.remove_pages(frames.clone());
-        self.writer.release_images(frames);
-    }
-
-    /// Stops committing memory above the limit, and returns the end of the frames that may have some.
-    /// The caller passes those to [`Self::release_unused_frames`].
-    pub(crate) fn retract_committed_frames(&mut self) -> u32 {
-        let page_size = self.table().page_size();
-        let committed_bytes = self.prefaulter.retract(self.frame_limit as usize * page_size);
-        let committed_count = (committed_bytes / page_size).min(MAX_FRAME_COUNT as usize) as u32;
-        committed_count.max(self.allocated_count + FILE_CHUNK_FRAMES)
-    }
-
-    /// Frees the memory of the frames from `start` that are above the limit and were never allocated.
-    pub(crate) fn release_unused_frames(&mut self, start: u32) {
-        self.writer.release_unused_images(start.max(self.frame_limit).max(self.allocated_count));
+    fn is_linked(&self, frame: FrameId) -> bool {
+        self.table().get_header(frame).state.get() != UNLINKED
     }
 
     /// Removes `page` if it is resident.
@@ -335,11 +289,11 @@ impl FramePool {
 
     /// Returns the pages linked since the last call, or begins a log and returns `None`. A log ends
     /// once its links have cost as much as a pass over the frames.
-    pub(crate) fn drain_link_log(&mut self) -> Option<Vec<PageId>> {
+    pub(crate) fn drain_link_log(&mut self) -> Option<BlockQueue<PageId>> {
         if self.link_log.is_none() {
             self.link_log_budget = self.allocated_count / FRAMES_PER_LOGGED_LINK;
         }
-        self.link_log.replace(Vec::new())
+        self.link_log.replace(BlockQueue::default())
     }
 
     pub(crate) fn is_logging_links(&self) -> bool {
@@ -353,7 +307,7 @@ impl FramePool {
         match &mut self.link_log {
             Some(pages) if self.link_log_budget > 0 => {
                 self.link_log_budget -= 1;
-                pages.push(self.writer.table().get_page(frame));
+                pages.push_back(self.writer.table().get_page(frame));
             }
             link_log => *link_log = None,
         }
@@ -371,9 +325,12 @@ impl FramePool {
     }
 
     pub(super) fn recycle(&mut self, frame: FrameId) {
+        if frame.0 >= self.allocated_count {
+            return;
+        }
         if self.writer.has_guard(frame) {
             self.retired.push_back(frame);
-        } else if frame.0 < self.frame_limit {
+        } else {
             self.free.push(frame);
         }
     }
@@ -385,8 +342,18 @@ impl FramePool {
         }
     }
 
-    /// Returns the lowest frame that this process has never used. The caller must adopt it.
+    /// Allocates the next frame above the allocated ones. The caller must adopt it.
     pub(super) fn extend_frames(&mut self) -> Option<FrameId> {
+        loop {
+            let frame = self.raise_allocated_count()?;
+            // A frame that was reserved before a shrink returns through its holder.
+            if frame.0 >= self.adopted_count || !self.writer.is_reserved(frame) {
+                return Some(frame);
+            }
+        }
+    }
+
+    fn raise_allocated_count(&mut self) -> Option<FrameId> {
         let index = self.allocated_count;
         if index >= self.frame_limit {
             return None;
@@ -400,6 +367,16 @@ impl FramePool {
         self.allocated_count += 1;
         self.prefaulter.advance(self.writer.table(), self.allocated_count, self.frame_limit);
         Some(FrameId(index))
+    }
+
+    /// Takes over the result of [`Self::extend_frames`]. Returns the state that an earlier process left on it.
+    pub(super) fn adopt_frame(&mut self, frame: FrameId) -> Option<u32> {
+        // Resetting a header that this process has used could validate the copy of a stalled reader.
+        if frame.0 < self.adopted_count {
+            return None;
+        }
+        self.adopted_count = frame.0 + 1;
+        self.writer.adopt(frame)
     }
 
     /// Links an adopted frame under the `state` that its checksum covers.
@@ -422,7 +399,7 @@ impl FramePool {
             // Until more memory is committed, the cache counts as full.
             let may_grow = self.resident_count == 0 || !may_evict || !self.is_memory_pending();
             if may_grow && let Some(frame) = self.extend_frames() {
-                self.writer.adopt(frame);
+                self.adopt_frame(frame);
                 self.save_marker(self.position);
                 return Some(frame);
             }
@@ -434,7 +411,7 @@ impl FramePool {
     }
 
     fn count_victims(&self) -> u32 {
-        (self.frame_limit.min(self.allocated_count) / FRAMES_PER_VICTIM).clamp(1, MAX_VICTIM_COUNT)
+        (self.allocated_count / FRAMES_PER_VICTIM).clamp(1, MAX_VICTIM_COUNT)
     }
 
     /// Returns whether any frame was evicted.
@@ -455,7 +432,20 @@ impl FramePool {
         table.prefetch_headers(victims.iter().map(|&frame| table.get_page(frame)));
         self.eviction_count += victims.len() as u64;
         victims.iter().for_each(|&frame| self.unlink(frame));
-        !victims.is_empty()
+        !victims.is_empty() || self.evict_next_frame()
+    }
+
+    /// Evicts any frame, for when the policy has found none in time. None is free, so the search skips
+    /// only those that are reserved or retired. Returns whether any is resident.
+    #[cold]
+    fn evict_next_frame(&mut self) -> bool {
+        let start = (self.fallback_victim.0 + 1).min(self.allocated_count);
+        let mut frames = (start..self.allocated_count).chain(0..start).map(FrameId);
+        let Some(frame) = frames.find(|&frame| self.is_linked(frame)) else { return false };
+        self.fallback_victim = frame;
+        self.eviction_count += 1;
+        self.remove(frame);
+        true
     }
 
     /// Allocates a frame, which the caller fills and then installs or cancels.

@@ -19,7 +19,6 @@ fn a_late_reader_of_a_released_frame_allocates_no_shared_memory() {
     let count_blocks = || path.metadata().unwrap().blocks();
     let initial_count = count_blocks();
     pool.set_capacity(0).unwrap();
-    pool.release_frames(0..64);
     let released_count = count_blocks();
     assert!(released_count < initial_count);
     pool.table().images.copy_optimistically(32 * PAGE_SIZE, &mut [0; PAGE_SIZE]);
@@ -40,8 +39,10 @@ fn filled_frame_survives_a_release_and_is_installed_only_below_the_limit() {
         let mut frame = pool.reserve_frame_for(page, &mut placement).unwrap();
         frame.fill(pool.table(), &image.bytes);
         pool.set_capacity(0).unwrap();
-        pool.release_frames(0..1);
         pool.set_capacity(final_bytes).unwrap();
+        // The pool allocates its frames again, and must skip the reserved one.
+        let other_frame = pool.reserve_frame(true);
+        assert!(other_frame.as_ref().is_none_or(|other| other.frame != frame.frame));
         pool.install(frame, &image, [], &PatchRedo, placement).unwrap();
         assert!(pool.table().acquire_guard(page, lsn).map(|guard| guard.to_vec()) == expected);
     }

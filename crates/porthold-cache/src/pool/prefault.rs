@@ -26,7 +26,7 @@ struct Progress {
     started: AtomicUsize,
     finished: AtomicUsize,
     /// Those that an earlier process committed, which only need mapping.
-    inherited_count: usize,
+    inherited_count: AtomicUsize,
 }
 
 /// A handle to the threads that commit memory. They exit when it is dropped.
@@ -40,7 +40,7 @@ impl Prefaulter {
     /// `inherited_bytes` of images are left from an earlier process. With `commits_all`, the
     /// threads run ahead to the frame limit.
     pub(super) fn new(inherited_bytes: usize, commits_all: bool) -> Self {
-        let inherited_count = inherited_bytes / HUGE_PAGE_BYTES;
+        let inherited_count = (inherited_bytes / HUGE_PAGE_BYTES).into();
         let progress = Arc::new(Progress { inherited_count, ..Progress::default() });
         Self { progress, threads: Vec::new(), commits_all }
     }
@@ -75,7 +75,7 @@ impl Prefaulter {
         let kept_count = (limit_bytes / HUGE_PAGE_BYTES).max(THREAD_COUNT);
         let started_count = started.fetch_min(kept_count, Relaxed);
         finished.fetch_sub(started_count.saturating_sub(kept_count), Relaxed);
-        started_count.max(*inherited_count) * HUGE_PAGE_BYTES
+        started_count.max(inherited_count.fetch_min(kept_count, Relaxed)) * HUGE_PAGE_BYTES
     }
 
     pub(super) fn has_threads(&self) -> bool {
@@ -131,7 +131,7 @@ fn commit_memory(table: &Weak<FrameTable>, progress: &Weak<Progress>) {
         };
         // One huge page of headers describes this many huge pages of images.
         let header_ratio = table.page_size() / size_of::<FrameHeader>();
-        let is_new = index >= progress.inherited_count;
+        let is_new = index >= progress.inherited_count.load(Relaxed);
         if index % header_ratio == 0 {
             table.headers.populate(index / header_ratio * HUGE_PAGE_BYTES, is_new);
         }

@@ -3,7 +3,7 @@
 //! | File | Readers may | Contents | Lasts |
 //! |---|---|---|---|
 //! | Index | Read | The control block, the hash buckets and the undo ring | One process, after which it never changes |
-//! | Hints | Write | The sample of reads, and one usage hint for each frame | One process |
+//! | Hints | Write | The sample and the count of reads, and one usage hint for each frame | One process |
 //! | The [shared file](super::shared_file) | Read | The frame headers and the images | Across restarts |
 //!
 //! A cache in private memory shares only its control block, so all of its readers' reads miss. Its
@@ -22,7 +22,7 @@ use crate::frames::{
     BUCKETS_PER_FRAME, ControlBlock, FrameRegions, FrameTable, RING_BYTES, UsageHints,
 };
 use crate::memory::{HUGE_PAGE_BYTES, MappedValue, Region, create_sealed_file, reopen_read_only};
-use crate::sampling::SampleSlots;
+use crate::sampling::AttachedReads;
 
 /// Raise it with each change to what a reader maps.
 const LAYOUT_VERSION: u64 = 1;
@@ -53,7 +53,7 @@ impl ArrayLengths {
         map_range: impl Fn(u64, usize) -> io::Result<Region>,
     ) -> io::Result<UsageHints> {
         let frames = map_range(ARRAYS_OFFSET, self.hint_bytes)?;
-        Ok(UsageHints::new(frames, map_range(0, size_of::<SampleSlots>())?))
+        Ok(UsageHints::new(frames, map_range(0, size_of::<AttachedReads>())?))
     }
 }
 

@@ -84,23 +84,32 @@ impl FramePool {
     /// Links up to `count` more frames of the shared file. Returns whether any may remain.
     pub(crate) fn link_inherited_frames(&mut self, count: usize) -> bool {
         let inherited_count = self.count_inherited_frames();
-        for _ in 0..count {
-            let is_pending = self.allocated_count() < inherited_count;
-            let frame = if is_pending { self.extend_frames() } else { None };
-            let Some(frame) = frame else {
-                self.save_marker(self.position);
-                return false;
-            };
+        let mut reusable_frames = Vec::with_capacity(count);
+        let mut visit_count = 0;
+        while visit_count < count
+            && self.allocated_count() < inherited_count
+            && let Some(frame) = self.extend_frames()
+        {
+            visit_count += 1;
             let is_reusable = self.is_reusable(frame);
-            let page = self.table().get_page(frame);
-            match self.writer.adopt(frame) {
-                Some(state) if is_reusable && self.writer.find_frame(page).is_none() => {
-                    self.link_inherited(frame, get_generation(state) | UNVERIFIED);
-                }
+            match self.adopt_frame(frame) {
+                Some(state) if is_reusable => reusable_frames.push((frame, state)),
                 _ => self.recycle(frame),
             }
         }
-        true
+        let table = self.table().clone();
+        table.prefetch_headers(reusable_frames.iter().map(|&(frame, _)| table.get_page(frame)));
+        for (frame, state) in reusable_frames {
+            if self.writer.find_frame(table.get_page(frame)).is_none() {
+                self.link_inherited(frame, get_generation(state) | UNVERIFIED);
+            } else {
+                self.recycle(frame);
+            }
+        }
+        if visit_count < count {
+            self.save_marker(self.position);
+        }
+        visit_count == count
     }
 
     /// Flags the stale frames of `pages` as changed, so that they are not made current.
@@ -128,7 +137,7 @@ impl FramePool {
         count: usize,
     ) -> Option<u32> {
         let end = (start + count as u32).min(self.allocated_count());
-        self.discard_visit_count += u64::from(end - start);
+        self.discard_visit_count += (start..end).len() as u64;
         self.remove_frames_if(start..end, |pool, frame| {
             pool.is_reusable(frame) && discarded.contains(&pool.table().get_page(frame).0)
         });

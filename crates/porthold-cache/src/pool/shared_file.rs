@@ -97,8 +97,12 @@ pub(super) fn count_max_frames(page_size: usize) -> usize {
 
 /// Returns the space that `file` holds, and that its file system has left.
 fn count_available_bytes(file: &File) -> io::Result<u64> {
+    Ok(count_free_bytes(file)? + file.metadata()?.blocks() * 512)
+}
+
+fn count_free_bytes(file: &File) -> io::Result<u64> {
     let space = rustix::fs::fstatvfs(file)?;
-    Ok(space.f_bavail * space.f_frsize + file.metadata()?.blocks() * 512)
+    Ok(space.f_bavail * space.f_frsize)
 }
 
 /// Frees the bytes of `file` in `range`, which then read as zeros.
@@ -197,6 +201,14 @@ impl SharedFile {
         };
         let tables = lengths.iter().map(map_table).collect();
         set_used_length(&self.file, end_offset).and(tables)
+    }
+
+    /// Fails unless the file system now has space for the images of `frame_count` more frames.
+    pub(super) fn check_free_space(&self, frame_count: usize) -> io::Result<()> {
+        if count_free_bytes(&self.file)? < (frame_count * self.layout.page_size) as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        Ok(())
     }
 
     /// Reserves space for `frames`, which is not empty. Touching a frame without it raises SIGBUS

@@ -20,7 +20,7 @@ impl FramePool {
     ) -> Result<Option<FrameId>> {
         let frame = reserved.frame;
         let generation = self.table().get_generation();
-        if frame.0 >= self.frame_limit() {
+        if frame.0 >= self.allocated_count() {
             self.cancel_reservation(reserved);
             return Ok(None);
         }
@@ -65,6 +65,7 @@ impl FramePool {
 
     pub(crate) fn find_current_frame(&mut self, page: PageId) -> Option<FrameId> {
         let frame = self.writer.find_frame(page)?;
+        self.writer.rehash_frame(frame);
         self.check_current(frame).then_some(frame)
     }
 

@@ -1,7 +1,7 @@
 //! Discards cost about their number, and at most one pass over the frames.
 
 use porthold_cache::CacheConfig;
-use porthold_core::{Lsn, PageId, PageRange};
+use porthold_core::{Change, Lsn, PageId, PageRange};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -107,5 +107,49 @@ async fn long_discards_are_exact_while_the_resident_pages_change() {
             }
         }
         drop(guards);
+    }
+}
+
+/// Caches pages 0 to `page_count`.
+async fn create_large_fixture(page_count: u64) -> Fixture {
+    let fixture = Fixture::new(create_config(page_count + page_count / 4));
+    fixture.cache.load_pages((0..page_count).map(PageId), 64).await;
+    assert_eq!(fixture.get_metric("cache_resident_pages"), page_count);
+    fixture
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_discards_remove_a_bounded_number_of_pages_between_two_yields() {
+    const PAGE_COUNT: u64 = 20_000;
+    let Fixture { cache, writer, .. } = create_large_fixture(PAGE_COUNT).await;
+    let mut writer = writer.into_inner();
+    // The first makes a pass, and the second sorts its result.
+    for (lsn, first) in [(Lsn(1), PAGE_COUNT / 2), (Lsn(2), 0)] {
+        let range = PageRange { first: PageId(first), count: 1 << 40 };
+        let changes = [Change::Discard { lsn, range }];
+        let mut apply = std::pin::pin!(writer.apply_with_yields(&changes));
+        let mut is_pending = true;
+        while is_pending {
+            let resident_pages = cache.get_status().resident_pages;
+            is_pending = futures::poll!(&mut apply).is_pending();
+            assert!(resident_pages - cache.get_status().resident_pages <= 4096 + 256);
+        }
+        assert_eq!(cache.get_status().resident_pages as u64, first);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_completes_a_cancelled_discard() {
+    const PAGE_COUNT: u64 = 10_000;
+    let Fixture { cache, writer, log, .. } = create_large_fixture(PAGE_COUNT).await;
+    let mut writer = writer.into_inner();
+    let range = PageRange { first: PageId(100), count: 1 << 40 };
+    let lsn = log.commit_changes(&[range], &[]);
+    let changes = [Change::Discard { lsn, range }];
+    assert!(futures::poll!(std::pin::pin!(writer.apply_with_yields(&changes))).is_pending());
+    writer.skip_to(lsn);
+    wait_until_idle().await;
+    for page in 0..PAGE_COUNT {
+        assert_eq!(cache.is_hit(PageId(page), lsn), page < 100, "page={page}");
     }
 }

@@ -18,6 +18,7 @@ pub struct Services {
     pub log: MemoryLog,
     pub pages: MemoryPages,
     pub lineage: Lineage,
+    capacity_pages: u64,
 }
 
 impl Services {
@@ -29,6 +30,7 @@ impl Services {
             pages: MemoryPages::new(&log, Some(1)),
             log,
             lineage: create_lineage(&[(Lsn(0), 1)]),
+            capacity_pages: 64,
         };
         let fixture = services.start(1);
         assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT);
@@ -45,7 +47,7 @@ impl Services {
     pub fn create_config(&self, database: u128) -> CacheConfig {
         let path = self.get_path();
         let shared_memory = Some(SharedMemoryConfig { path, database: DatabaseId(database) });
-        CacheConfig { shared_memory, readahead: false, ..create_config(64) }
+        CacheConfig { shared_memory, readahead: false, ..create_config(self.capacity_pages) }
     }
 
     pub fn start(&self, database: u128) -> Fixture {
@@ -210,4 +212,40 @@ async fn pages_loaded_after_shrinking_and_growing_survive_a_restart() {
     fixture.write_value(1, 1);
     drop(fixture);
     assert_eq!(count_fetches_to_read_all(&services.start(1)).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restart_links_a_bounded_number_of_frames_between_two_yields() {
+    const LARGE_PAGE_COUNT: u64 = 3000;
+    let mut services = Services::create_warm().await;
+    services.capacity_pages = 4000;
+    let fixture = services.start(1);
+    fixture.cache.load_pages((0..LARGE_PAGE_COUNT).map(PageId), 64).await;
+    fixture.write_value(0, 1);
+    drop(fixture);
+    wait_until_idle().await;
+    let fixture = services.start(1);
+    let mut resident_pages = 0;
+    while fixture.cache.get_status().is_revalidating {
+        tokio::task::yield_now().await;
+        let linked_count = fixture.cache.get_status().resident_pages - resident_pages;
+        // The two tasks may swap their order, which puts two holds between two samples.
+        assert!(linked_count <= 1024, "linked_count={linked_count}");
+        resident_pages += linked_count;
+    }
+    assert_eq!(resident_pages as u64, LARGE_PAGE_COUNT);
+}
+
+/// As after an upgrade from a release that made more frames of the same `capacity_bytes`.
+#[tokio::test(start_paused = true)]
+async fn restart_with_fewer_frames_keeps_those_that_fit() {
+    let mut services = Services::create_warm().await;
+    services.capacity_pages = 32;
+    let fixture = services.start(1);
+    wait_until_idle().await;
+    let status = fixture.cache.get_status();
+    assert_eq!((status.resident_pages, status.capacity_pages), (30, 30));
+    fixture.cache.resize(64 * PAGE_SIZE as u64).unwrap();
+    assert_eq!(count_fetches_to_read_all(&fixture).await, PAGE_COUNT - 30);
+    assert_eq!(fixture.get_metric("cache_corrupt_frames_total"), 0);
 }

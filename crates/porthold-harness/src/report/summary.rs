@@ -45,7 +45,6 @@ impl Report {
             summarize_queries(config, &statistics, measured_s * replica_count.max(1) as f64);
         let get_cache_counter =
             |name| get_counter(&observations.metrics.roles, Role::Replica, name);
-        let reader_hit_count = observations.readers.map_or(0, |readers| readers.usage.hit_count);
         // In an overloaded run most failed queries were never sent, and would dilute every cost.
         let query_count = queries.measured.verified;
         let get_query_mean = |name| compute_ratio(get_cache_counter(name), query_count as f64);
@@ -78,7 +77,7 @@ impl Report {
             cache: Cache {
                 miss_ratio: compute_ratio(
                     get_cache_counter("cache_misses_total"),
-                    get_cache_counter("cache_reads_total") + reader_hit_count as f64,
+                    get_cache_counter("cache_reads_total"),
                 ),
                 fetches_per_query: get_query_mean("cache_fetches_total"),
                 peer_reads_per_query: get_query_mean("peer_reads_total"),
