@@ -36,6 +36,8 @@ const PROMOTE_TIMEOUT: Duration = Duration::from_secs(30);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The end of a node's time to exit: [`SHUTDOWN_TIMEOUT`] for the writer, and the saving of the hot list.
 const FINAL_SHUTDOWN_TIME: Duration = Duration::from_millis(2500);
+/// What a hold of the write lock leaves to the port's running requests.
+const MIN_PORT_SHUTDOWN_TIME: Duration = Duration::from_secs(1);
 /// A candidate can win the election that follows its own resignation.
 const RESIGN_INTERVAL: Duration = Duration::from_millis(100);
 /// A read that waits this long for replay or the log is explained by its `TIMEOUT` error.
@@ -123,7 +125,8 @@ pub async fn start_node_with(
         .prewarm
         .then(|| Prewarmer::new(&context, compute.clone(), membership.clone()));
     let health = Arc::new(HealthMonitor::new(pages.clone()));
-    let lock_service = Arc::new(LockService::new(&context, compute.clone(), membership.clone()));
+    let lock_service =
+        Arc::new(LockService::new(&context, compute.clone(), membership.clone(), health.clone()));
     let options = NodeOptions {
         identity: cluster.get_identity(),
         health: health.clone(),
@@ -308,6 +311,8 @@ impl Node for ComputeNode {
             if let Some(handover) = &self.handover {
                 handover.wait_for_next_owners(settings.handover_timeout).await;
             }
+            // A holder of the write lock still reads through the port.
+            self.lock_service.drain(port_deadline - MIN_PORT_SHUTDOWN_TIME).await;
             // The port takes no new commit, so a long read must not keep a successor waiting.
             let release_role = async {
                 tokio::time::sleep(SHUTDOWN_TIMEOUT).await;

@@ -16,7 +16,9 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
 use crate::server::establish_permit;
-use crate::{Access, ConnectionPermit, Grant, MemoryAccount, Stream, VersionMismatch};
+use crate::{
+    Access, ConnectionPermit, Grant, InputCounter, MemoryAccount, Stream, VersionMismatch,
+};
 
 /// How long a client may accept nothing of the end of its last reply.
 const SEND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -117,6 +119,11 @@ impl PeerStream {
     /// Returns the account to which a server charges what it holds for this connection.
     pub fn get_memory_account(&self) -> MemoryAccount {
         self.permit.as_ref().map(|permit| permit.get_memory_account().clone()).unwrap_or_default()
+    }
+
+    /// Returns the counter of the bytes that are read from now on.
+    pub fn count_input(&mut self) -> InputCounter {
+        self.stream.get_socket_mut().input_counter.get_or_insert_default().clone()
     }
 
     /// Keeps the kernel from queueing much more than `bytes` that it cannot send yet, so that a

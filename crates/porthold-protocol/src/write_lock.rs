@@ -177,6 +177,11 @@ impl<'a> LockRequest<'a> {
         }
     }
 
+    /// Returns whether `body` encodes [`Self::Heartbeat`].
+    pub fn is_heartbeat(body: &[u8]) -> bool {
+        body == [HEARTBEAT]
+    }
+
     /// Decodes the result of [`Self::encode`].
     ///
     /// # Errors

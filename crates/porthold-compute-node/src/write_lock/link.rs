@@ -6,14 +6,16 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, SelectAll};
-use porthold_core::{Error, MAX_COMMIT_TICKET_COUNT};
+use porthold_core::{Epoch, Error, MAX_COMMIT_TICKET_COUNT};
 use porthold_net::{Credentials, FramedConnection, RELOAD_INTERVAL};
 use porthold_protocol::frame::{FrameCodec, begin_frame, end_frame};
-use porthold_protocol::write_lock::{LockReply, MAX_REPLY_BYTES};
+use porthold_protocol::write_lock::{HEARTBEAT_INTERVAL, LockReply, LockRequest, MAX_REPLY_BYTES};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use tokio_util::codec::FramedRead;
+
+use super::liveness::{HEARTBEAT_NUMBER, encode_heartbeat};
 
 /// Further requests wait in their socket.
 const REQUEST_QUEUE_LENGTH: usize = 16;
@@ -54,10 +56,11 @@ pub(super) enum Side<'a> {
 ///
 /// Each frame starts with a `u64` that the replica numbers its writers with, and which alone ends
 /// that writer's link. A first byte of [`OPEN`] after it starts one. A frame with [`TOKEN_NUMBER`]
-/// has the replica's token, so that a rotation ends no writer's hold.
+/// has the replica's token, so that a rotation ends no writer's hold. Both ends send heartbeats with `epoch`.
 pub(super) async fn share_connection(
     connection: FramedConnection,
     side: Side<'_>,
+    epoch: Epoch,
     credentials: &Credentials,
 ) -> io::Result<()> {
     let parts = connection.into_parts();
@@ -87,7 +90,11 @@ pub(super) async fn share_connection(
                 }
                 (None, _) => {}
                 (Some(_), _) if body.is_empty() => _ = senders.lock().remove(&number),
-                // A session takes its requests promptly, or has ended.
+                // The session is busy, and the queued request shows that its writer is running.
+                (Some(sender), Some(_))
+                    if LockRequest::is_heartbeat(&body)
+                        && sender.capacity() < REQUEST_QUEUE_LENGTH => {}
+                // A writer sends no more than the log's queue takes, so its session does not wait.
                 (Some(sender), Some(_)) => _ = sender.send(body).await,
                 (Some(sender), None) => {
                     if sender.try_send(body).is_err() {
@@ -103,6 +110,8 @@ pub(super) async fn share_connection(
         let mut writer_count = 0;
         let mut token_timer = tokio::time::interval(RELOAD_INTERVAL / 4);
         token_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut heartbeat_timer = tokio::time::interval(HEARTBEAT_INTERVAL);
+        heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut sent_token = None;
         let sends_token = accept_writer.is_none() && credentials.get_token().is_some();
         loop {
@@ -119,6 +128,7 @@ pub(super) async fn share_connection(
                     messages.push(list_messages(writer_count, receiver));
                     (writer_count, Bytes::from_static(&[OPEN]))
                 }
+                _ = heartbeat_timer.tick() => (HEARTBEAT_NUMBER, encode_heartbeat(epoch)),
                 _ = token_timer.tick(), if sends_token => {
                     let token = credentials.get_token();
                     if token == sent_token {

@@ -21,6 +21,7 @@ use porthold_protocol::write_lock::{
 use tokio::time::{MissedTickBehavior, interval, timeout_at};
 
 use super::contention::Contention;
+use super::holds::{HoldGuard, Holds};
 use super::link::Link;
 
 const _: () = assert!(MAX_GRANT_RECORD_BYTES + 1024 <= MAX_REPLY_BYTES);
@@ -32,6 +33,9 @@ const MAX_WATCH_COUNT: usize = 2 * MAX_COMMIT_TICKET_COUNT;
 struct Session<'a> {
     link: &'a mut Link,
     contention: &'a Contention,
+    holds: &'a Holds,
+    /// Present from a grant until the hold has ended and its commits are answered.
+    hold_guard: Option<HoldGuard<'a>>,
     lock: LockSession,
     is_forwarded: bool,
     cursor: RecordCursor,
@@ -47,6 +51,7 @@ struct Session<'a> {
 pub(super) async fn serve_writer(
     compute: &Compute,
     contention: &Contention,
+    holds: &Holds,
     mut link: Link,
     is_forwarded: bool,
 ) {
@@ -56,6 +61,8 @@ pub(super) async fn serve_writer(
         let mut session = Session {
             link: &mut link,
             contention,
+            holds,
+            hold_guard: None,
             lock,
             is_forwarded,
             cursor: RecordCursor::default(),
@@ -79,6 +86,7 @@ impl Session<'_> {
         loop {
             let is_waiting = self.lock.is_waiting();
             let is_holding = self.lock.get_next_commit_id().is_some();
+            self.hold_guard.take_if(|_| !is_holding && self.watches.is_empty());
             tokio::select! {
                 biased;
                 event = poll_fn(|context| self.lock.poll_event(context)), if is_waiting => {
@@ -159,6 +167,7 @@ impl Session<'_> {
 
     fn try_grant(&mut self) -> Result<()> {
         let Some(start) = self.lock.try_acquire(&mut self.cursor)? else { return Ok(()) };
+        self.hold_guard = Some(self.holds.begin_hold()?);
         let records = self.take_records();
         self.send_reply(&LockReply::Grant { tag: self.acquire_tag, start, records })
     }

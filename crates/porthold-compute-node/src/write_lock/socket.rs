@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio_util::codec::{Encoder, FramedRead};
 
 use super::contention::Contention;
+use super::holds::ForwardedHold;
 use super::link::Link;
 
 const CODEC: FrameCodec = FrameCodec { max_body_bytes: MAX_REQUEST_BYTES };
@@ -54,18 +55,23 @@ impl Output {
     }
 }
 
-/// Copies between a writer's socket and its `link`, until either ends.
+/// Copies between a writer's socket and its `link`, until either ends. `hold` is present on a replica.
 pub(super) async fn connect_socket(
     socket: UnixStream,
     link: Link,
     contention: &Contention,
+    hold: Option<ForwardedHold<'_>>,
 ) -> io::Result<()> {
     let Link { sender, mut receiver } = link;
+    let hold = hold.map(Mutex::new);
     let (input, socket) = socket.into_split();
     let mut input = FramedRead::new(input, CODEC);
     let output = Arc::new(Output { socket, frames: Mutex::default(), failure: Notify::new() });
     let copy_requests = async {
         while let Some(request) = input.next().await.transpose()? {
+            if let Some(hold) = &hold {
+                hold.lock().observe_request(&request);
+            }
             if sender.send(request).await.is_err() {
                 // The last reply says why.
                 std::future::pending::<()>().await;
@@ -84,6 +90,12 @@ pub(super) async fn connect_socket(
                 reply = receiver.recv() => reply,
             };
             let Some(reply) = reply else { return output.flush().await };
+            if let Some(Err(error)) = hold.as_ref().map(|hold| hold.lock().observe_reply(&reply)) {
+                // The end of the link releases the lock.
+                { CODEC }
+                    .encode(&LockReply::Closing(error).encode()[..], &mut output.frames.lock())?;
+                return output.try_flush();
+            }
             { CODEC }.encode(&reply[..], &mut output.frames.lock())?;
             if LockReply::is_grant(&reply) {
                 output.flush().await?;

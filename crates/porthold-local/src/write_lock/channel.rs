@@ -37,6 +37,8 @@ pub(super) struct Query {
     /// What a new connection sends while there is no `result`.
     pub retry: LockRequest<'static>,
     pub deadline: Instant,
+    /// The length of a commit's writes.
+    pub write_bytes: usize,
     pub result: Option<Result<Lsn>>,
 }
 

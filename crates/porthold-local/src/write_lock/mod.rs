@@ -18,6 +18,10 @@ use crate::Reader;
 use crate::channel::describe_resource_error;
 use crate::fork::ForkDetector;
 
+/// A holder sends no further commit while this much of its earlier ones has no outcome. That is half of
+/// the primary's queue, so no request waits there, where it would delay the other writers of a replica.
+const MAX_UNFINISHED_BYTES: usize = 32 << 20;
+
 /// A [`WriteLock`] through a compute node on this machine. A replica passes it to the primary.
 ///
 /// It has its own connection. While it holds or awaits the lock, a background thread sends heartbeats,
@@ -121,10 +125,9 @@ impl AttachedWriteLock {
             let text = format!("write_bytes={} exceeds {MAX_RECORD_BYTES}", writes.len());
             return Err(Error::Invalid(text));
         }
-        if !matches!(self.channel.claim, Claim::Granted(_)) {
-            return Err(describe_lost_hold(id.generation));
-        }
         let (tag, deadline) = (self.channel.issue_tag(), create_deadline(timeout));
+        self.wait_for_capacity(id, deadline)?;
+        let write_bytes = writes.len();
         let mut chunks = writes.chunks(MAX_CHUNK_BYTES);
         let writes = chunks.next_back().unwrap_or_default();
         let commit = LockRequest::Commit { tag, id, after, timeout, writes };
@@ -133,8 +136,25 @@ impl AttachedWriteLock {
             result.map_err(|_| describe_lost_hold(id.generation))?;
         }
         let retry = LockRequest::Resolve { tag, id };
-        self.channel.queries.insert(tag, Query { retry, deadline, result: None });
+        self.channel.queries.insert(tag, Query { retry, deadline, write_bytes, result: None });
         Ok(CommitTicket(tag))
+    }
+
+    /// Waits until the commit `id` may be sent, and fails if its hold has ended.
+    fn wait_for_capacity(&mut self, id: LockedCommitId, deadline: Instant) -> Result<()> {
+        while matches!(self.channel.claim, Claim::Granted(_)) {
+            let unfinished = self.channel.queries.values().filter(|query| query.result.is_none());
+            // A grant leaves room for the first commit.
+            if id.index == 0
+                || unfinished.map(|query| query.write_bytes).sum::<usize>() < MAX_UNFINISHED_BYTES
+            {
+                return Ok(());
+            }
+            if !self.channel.handle_event(deadline) {
+                return Err(Error::from_no_reply("log", Lsn(0), None));
+            }
+        }
+        Err(describe_lost_hold(id.generation))
     }
 
     /// Waits for the query `tag` until `end`. Frees it once it has a result, or the inner error says
@@ -240,7 +260,7 @@ impl WriteLock for AttachedWriteLock {
         }
         let (tag, deadline) = (self.channel.issue_tag(), create_deadline(timeout));
         let retry = LockRequest::Watch { tag, epoch: start.generation.epoch, lsn };
-        self.channel.queries.insert(tag, Query { retry, deadline, result: None });
+        self.channel.queries.insert(tag, Query { retry, deadline, write_bytes: 0, result: None });
         // The next connection sends it otherwise.
         let _ = self.channel.send_request(retry, deadline.min(Instant::now() + STALL_TIMEOUT));
         self.wait_for_query(tag, deadline).expect("its deadline has passed")??;
