@@ -3,6 +3,7 @@
 
 mod commit;
 mod durable_reads;
+mod slow_reads;
 mod write_lock;
 
 use std::cell::RefCell;
@@ -12,6 +13,8 @@ use porthold_embed::{PageGuard, Position};
 
 pub(crate) use self::commit::Pipeline;
 use self::commit::Writer;
+use self::slow_reads::HoldPosition;
+pub(crate) use self::write_lock::LockState;
 use self::write_lock::PendingBase;
 use crate::error::{VfsError, VfsResult};
 use crate::fetch_buffer::FetchBuffer;
@@ -47,6 +50,8 @@ pub(crate) struct Session<'a> {
     /// Created at the first write.
     lock: Option<Box<dyn WriteLock>>,
     holds_lock: bool,
+    /// That of the last grant, plus the hold's own commits.
+    hold_position: HoldPosition,
     /// Whether a script or a writer queue has taken the lock ahead of its transaction. It returns no
     /// result before the transaction's end.
     pub is_lock_reserved: bool,
@@ -92,6 +97,7 @@ impl<'a> Session<'a> {
             writer: None,
             lock: None,
             holds_lock: false,
+            hold_position: HoldPosition::default(),
             is_lock_reserved: false,
             may_read_pending_rows: false,
             base: None,
@@ -167,7 +173,7 @@ impl<'a> Session<'a> {
             .try_reserve_exact(length)
             .map_err(|_| VfsError::TooLarge(format!("cannot allocate {length} bytes")))?;
         bytes.resize(length, 0);
-        self.read_bytes(0, &mut bytes)?;
+        self.run_read(|session| session.read_bytes(0, &mut bytes))?;
         self.preloaded_bytes = bytes;
         Ok(())
     }

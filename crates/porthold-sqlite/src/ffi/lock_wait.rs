@@ -97,7 +97,7 @@ unsafe extern "C" fn wait_for_lock(file: *mut c_void, _: c_int) -> c_int {
     let deadline = Instant::now() + busy_timeout;
     for call_count in 0.. {
         let Some(state) = get_state() else { break };
-        match state.session.poll_lock(deadline.saturating_duration_since(Instant::now())) {
+        match state.session.wait_for_lock(deadline.saturating_duration_since(Instant::now())) {
             Ok(false) => {}
             result => {
                 state.lock_wait.failure = result.err();

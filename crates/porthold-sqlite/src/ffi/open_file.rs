@@ -487,7 +487,7 @@ impl OpenFile {
             self.request_end_events();
             // SAFETY: this state is that of `object`, and is dropped as the file closes.
             unsafe { self.lock_wait.install_handler(connection, self.object) };
-        } else if self.session.poll_lock(Duration::ZERO)? {
+        } else if self.session.wait_for_lock(Duration::ZERO)? {
             return Ok(());
         } else {
             self.session.release_lock();

@@ -13,7 +13,7 @@ use super::fetcher::spawn_fetcher;
 use super::job::{Job, Replies};
 use crate::error::VfsError;
 use crate::ffi::QueueConnection;
-use crate::session::Pipeline;
+use crate::session::{LockState, Pipeline};
 use crate::store::{POLL_INTERVAL, Store};
 use crate::write_set::WriteSet;
 
@@ -128,18 +128,21 @@ impl<'a> Writer<'a> {
             return Err(Error::Invalid(text.into()));
         }
         self.set_timeout(job.timeout);
+        let mut outage = None;
         while Deadline::now() < job.deadline {
             let is_idle = self.groups_in_flight.is_empty();
             let timeout = if is_idle { POLL_INTERVAL } else { IDLE_POLL_INTERVAL };
-            match self.connection.with_session(|session| session.poll_lock(timeout)) {
-                Ok(true) => return Ok(()),
-                Ok(false) => self.retire_groups(Duration::ZERO),
+            outage = match self.connection.with_session(|session| session.poll_lock(timeout)) {
+                Ok(LockState::Held) => return Ok(()),
+                Ok(LockState::Queued) => None,
+                Ok(LockState::Unreachable(error)) => Some(error),
                 Err(VfsError::Cluster(error)) => return Err(error),
                 Err(error) => return Err(Error::Invalid(error.to_string())),
-            }
+            };
+            self.retire_groups(Duration::ZERO);
         }
         self.connection.with_session(|session| session.release_lock());
-        Err(self.store.create_timeout_error("write-lock"))
+        Err(outage.unwrap_or_else(|| self.store.create_timeout_error("write-lock")))
     }
 
     /// Runs `first_job` and those that wait behind it, and commits them together. Releases the lock.

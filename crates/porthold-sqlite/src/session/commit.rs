@@ -117,7 +117,7 @@ impl Session<'_> {
     /// Returns whether the schema cookie of the hold's view is `schema_version`.
     pub fn has_schema_version(&mut self, schema_version: i64) -> VfsResult<bool> {
         let was_reading = std::mem::replace(&mut self.is_reading, true);
-        let cookie = self.read_header_field(SCHEMA_COOKIE_OFFSET);
+        let cookie = self.run_read(|session| session.read_header_field(SCHEMA_COOKIE_OFFSET));
         self.is_reading = was_reading;
         Ok(cookie? == schema_version as u32)
     }
@@ -267,6 +267,7 @@ impl Session<'_> {
         self.check_lock()?;
         let result = self.get_lock().submit(&writes, after, timeout);
         self.holds_lock = result.is_ok() && after == AfterCommit::Keep;
+        self.hold_position.commit_count += 1;
         if writes.as_bytes().len() <= MAX_SPARE_WRITE_BYTES {
             writes.clear();
             self.writes = writes;

@@ -26,11 +26,12 @@ impl Session<'_> {
         if self.has_pending_change(offset..offset + output.len() as u64) {
             self.wait_for_base()?;
         }
-        match self.read_shifted_bytes(offset, output) {
+        let mut read = |session: &mut Self| session.read_shifted_bytes(offset, output);
+        match self.run_read(&mut read) {
             // The commits under a long write transaction have superseded its snapshot.
             Err(VfsError::Cluster(Error::TooOld { .. })) if self.view.pending_changes.is_some() => {
                 self.wait_for_base()?;
-                self.read_shifted_bytes(offset, output)
+                self.run_read(read)
             }
             result => result,
         }

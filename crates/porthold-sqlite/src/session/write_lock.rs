@@ -10,16 +10,25 @@ use porthold_core::{Error, LockGrant, Lsn, Result, WriteLock};
 use porthold_embed::{EmbeddedWriteLock, Position};
 
 use super::Session;
+use super::slow_reads::HoldPosition;
 use crate::error::{VfsError, VfsResult};
 use crate::layout::SUPERBLOCK_PAGE;
 use crate::reader::Source;
-use crate::store::{RETRY_DELAY, Version};
+use crate::store::{POLL_INTERVAL, RETRY_DELAY, Version};
 
 /// The last commit that a hold builds on, until it is known to be durable.
 pub(super) struct PendingBase {
     lsn: Lsn,
     /// Why the commit may never become durable.
     failure: Option<Error>,
+}
+
+/// The result of one wait for the write lock.
+pub(crate) enum LockState {
+    Held,
+    Queued,
+    /// No primary has answered, for this reason. A later wait may succeed.
+    Unreachable(Error),
 }
 
 impl Session<'_> {
@@ -33,44 +42,62 @@ impl Session<'_> {
         reader.take_read_snapshot(&self.options).map(drop)
     }
 
-    /// Waits up to `timeout` for the write lock, and returns whether the session holds it. If not,
-    /// it keeps its position in the queue for the next call, or until [`Self::release_lock`].
-    ///
-    /// While no primary is reachable, it waits for the connection's own timeout instead.
-    pub fn poll_lock(&mut self, timeout: Duration) -> VfsResult<bool> {
+    /// Like [`Self::poll_lock`], and returns whether the session holds the lock. While no primary is
+    /// reachable, it waits for the connection's own timeout, if that is longer.
+    pub fn wait_for_lock(&mut self, timeout: Duration) -> VfsResult<bool> {
+        let (started_at, mut attempt_timeout) = (Instant::now(), timeout);
+        loop {
+            let error = match self.poll_lock(attempt_timeout)? {
+                LockState::Held => return Ok(true),
+                LockState::Queued => return Ok(false),
+                LockState::Unreachable(error) => error,
+            };
+            let remaining = timeout.max(self.options.timeout).saturating_sub(started_at.elapsed());
+            if remaining.is_zero() {
+                self.release_lock();
+                return Err(error.into());
+            }
+            attempt_timeout = remaining.min(timeout.max(POLL_INTERVAL));
+        }
+    }
+
+    /// Waits up to `timeout` for the write lock. Without it, the session keeps its position in the queue
+    /// for the next call, or until [`Self::release_lock`].
+    pub fn poll_lock(&mut self, timeout: Duration) -> VfsResult<LockState> {
         // A cursor has kept the view of an earlier hold.
         if self.view.pending_changes.is_some() {
             self.wait_for_base()?;
         }
-        let result = self.request_grant(timeout).and_then(|grant| match grant {
-            Some(grant) => self.begin_hold(grant).map(|()| true),
-            None => Ok(false),
-        });
-        result.inspect_err(|_| self.release_lock())
+        self.request_lock(timeout).inspect_err(|_| self.release_lock())
     }
 
-    fn request_grant(&mut self, timeout: Duration) -> VfsResult<Option<LockGrant>> {
+    fn request_lock(&mut self, timeout: Duration) -> VfsResult<LockState> {
         if self.lock.is_none() {
             self.lock = Some(self.create_lock()?);
         }
-        let mut outage_start = None;
-        loop {
-            self.store.check_running()?;
-            match self.acquire_current_grant(timeout) {
-                Err(Error::Unavailable(_))
-                    if outage_start.get_or_insert_with(Instant::now).elapsed()
-                        < self.options.timeout =>
-                {
-                    std::thread::sleep(RETRY_DELAY);
-                }
-                Err(error @ Error::Unauthorized(_)) => {
-                    // This fails if the token is refused for reads too.
-                    self.reader.get_mut().take_snapshot(Position::Latest, self.options.timeout)?;
-                    return Err(VfsError::ReadOnlyToken(error.to_string()));
-                }
-                result => return Ok(result?),
+        self.store.check_running()?;
+        let grant = match self.acquire_current_grant(timeout) {
+            Ok(Some(grant)) => grant,
+            Ok(None) => return Ok(LockState::Queued),
+            Err(error @ Error::Unavailable(_)) => {
+                std::thread::sleep(RETRY_DELAY);
+                return Ok(LockState::Unreachable(error));
             }
-        }
+            Err(error @ Error::Unauthorized(_)) => {
+                // This fails if the token is refused for reads too.
+                self.reader.get_mut().take_snapshot(Position::Latest, self.options.timeout)?;
+                return Err(VfsError::ReadOnlyToken(error.to_string()));
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let read_version = |session: &mut Self| Ok(session.read_granted_version(&grant)?);
+        let Some(version) = self.try_read_promptly(read_version)? else {
+            self.release_lock();
+            self.finish_slow_read(read_version)?;
+            return Ok(LockState::Queued);
+        };
+        self.begin_hold(&grant, version)?;
+        Ok(LockState::Held)
     }
 
     /// Returns only a grant that includes all that the process has read or committed.
@@ -85,7 +112,11 @@ impl Session<'_> {
     fn create_lock(&mut self) -> Result<Box<dyn WriteLock>> {
         match &mut self.reader.get_mut().source {
             Source::Embedded(compute) => Ok(Box::new(EmbeddedWriteLock::new(compute))),
-            Source::Attached(attached) => Ok(Box::new(attached.get_reader().create_write_lock()?)),
+            Source::Attached(attached) => {
+                let reader = attached.get_reader();
+                reader.set_timeout(self.options.timeout);
+                Ok(Box::new(reader.create_write_lock()?))
+            }
         }
     }
 
@@ -94,8 +125,8 @@ impl Session<'_> {
     }
 
     /// Makes the view that of `grant`. Fails if an open read transaction has another.
-    fn begin_hold(&mut self, grant: LockGrant) -> VfsResult<()> {
-        let Version { view, commit_lsn } = self.read_granted_version(&grant)?;
+    fn begin_hold(&mut self, grant: &LockGrant, version: Version) -> VfsResult<()> {
+        let Version { view, commit_lsn } = version;
         // Above `durable_lsn`, an LSN of a deposed primary can equal one of its successor.
         let is_durable = view.pending_changes.is_none() || commit_lsn <= grant.durable_lsn;
         let is_unchanged = is_durable && self.commit_lsn == Some(commit_lsn);
@@ -109,6 +140,7 @@ impl Session<'_> {
         self.is_page_cache_stale |= !is_unchanged;
         self.set_version(Version { view, commit_lsn });
         self.holds_lock = true;
+        self.hold_position = HoldPosition::from_grant(grant);
         if is_durable {
             self.confirm_base();
         }

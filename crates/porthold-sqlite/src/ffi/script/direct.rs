@@ -21,6 +21,7 @@ use crate::ffi::open_file::OpenFile;
 use crate::ffi::report::add_vfs_reason;
 use crate::ffi::statement::{Statement, check_parameter_count};
 use crate::ffi::transaction::AbortStatement;
+use crate::session::LockState;
 use crate::store::POLL_INTERVAL;
 
 /// The pragmas whose effect commits or rolls back with the transaction.
@@ -205,12 +206,18 @@ fn reserve_write_lock(call: &Call<'_>) -> Result<()> {
     call.with_file(|file| file.session.catch_up())?;
     loop {
         call.check_interrupt()?;
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        if call.with_file(|file| file.session.poll_lock(timeout.min(POLL_INTERVAL)))? {
-            call.with_file(|file| file.session.is_lock_reserved = true);
-            return Ok(());
-        } else if timeout.is_zero() {
-            return Err(call.database.store().create_timeout_error("write-lock").into());
+        let timeout = deadline.saturating_duration_since(Instant::now()).min(POLL_INTERVAL);
+        let state = call.with_file(|file| file.session.poll_lock(timeout))?;
+        match state {
+            LockState::Held => {
+                call.with_file(|file| file.session.is_lock_reserved = true);
+                return Ok(());
+            }
+            _ if Instant::now() < deadline => {}
+            LockState::Queued => {
+                return Err(call.database.store().create_timeout_error("write-lock").into());
+            }
+            LockState::Unreachable(error) => return Err(error.into()),
         }
     }
 }
