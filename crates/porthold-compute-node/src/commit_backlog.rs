@@ -19,6 +19,8 @@ const GROUP_OPERATIONS: usize = 1024;
 const GROUP_COUNT: usize = 4;
 /// Each such amount of a request counts as one more operation.
 const BYTES_PER_OPERATION: usize = 2 << 10;
+/// One pause this long between two starts, such as a failover of the log, is not slow service.
+const MIN_STALL: Duration = Duration::from_millis(250);
 /// A backlog that is being shed lasts this long after its running commits have ended. Until then
 /// their appends can delay the rest of it in the network.
 const FLUSH_TIME: Duration = Duration::from_millis(100);
@@ -40,6 +42,9 @@ pub(crate) struct CommitBacklog {
     started_count: usize,
     /// When each of the last groups started, oldest first.
     group_starts: [Instant; GROUP_COUNT],
+    last_started_at: Instant,
+    /// When the last stall ended that `group_starts` has been moved past.
+    stall_ended_at: Option<Instant>,
     /// Whether a commit without a `TIMEOUT` has been refused since the last commit started.
     is_shedding: bool,
     flush_ends_at: Option<Instant>,
@@ -52,6 +57,8 @@ impl CommitBacklog {
             executed_bytes: 0,
             started_count: 0,
             group_starts: [now; GROUP_COUNT],
+            last_started_at: now,
+            stall_ended_at: None,
             is_shedding: false,
             flush_ends_at: None,
         }
@@ -75,13 +82,14 @@ impl CommitBacklog {
     ) -> Option<Instant> {
         if self.flush_ends_at.take_if(|end| now >= *end).is_some() {
             self.group_starts = [now; GROUP_COUNT];
+            self.last_started_at = now;
             self.is_shedding = false;
         }
         let end_offset = self.executed_bytes + request_bytes;
         while self.chunks.pop_front_if(|chunk| chunk.end_offset < end_offset).is_some() {}
         let arrived_at = self.chunks.front().map(|chunk| chunk.arrived_at);
         let start = if timeout.is_none() && (arrived_at.is_some() || self.is_shedding) {
-            self.group_starts[0]
+            self.group_starts[0] + self.measure_stall(now).unwrap_or_default()
         } else {
             arrived_at.unwrap_or(now)
         };
@@ -90,6 +98,15 @@ impl CommitBacklog {
             return None;
         }
         Some(start)
+    }
+
+    /// Returns the time since the last start, if that is the only stall of the last groups. After a
+    /// longer one than `DEFAULT_TIMEOUT`, the running commits have failed.
+    fn measure_stall(&self, now: Instant) -> Option<Duration> {
+        let duration = now.saturating_duration_since(self.last_started_at);
+        let is_first = self.stall_ended_at.is_none_or(|instant| instant < self.group_starts[0]);
+        (is_first && !self.is_shedding && (MIN_STALL..DEFAULT_TIMEOUT).contains(&duration))
+            .then_some(duration)
     }
 
     /// Returns whether the backlog continues although no input waits. Starts the `FLUSH_TIME` if the
@@ -113,6 +130,11 @@ impl CommitBacklog {
         request_bytes: usize,
         now: Instant,
     ) {
+        if let Some(duration) = self.measure_stall(now) {
+            self.group_starts.iter_mut().for_each(|start| *start += duration);
+            self.stall_ended_at = Some(now);
+        }
+        self.last_started_at = now;
         self.is_shedding = false;
         self.flush_ends_at = None;
         self.started_count += operation_count + request_bytes / BYTES_PER_OPERATION;
@@ -163,6 +185,16 @@ mod tests {
             });
             assert_eq!(refused_index, expected, "rate={rate} operation_count={operation_count}");
         }
+    }
+
+    #[test]
+    fn one_stall_sheds_no_pipeline_but_a_second_does() {
+        let (start, stall) = (Instant::now(), Duration::from_millis(600));
+        let mut backlog = CommitBacklog::new(start);
+        backlog.record_input(1, start);
+        assert_eq!(backlog.admit_commit(1, None, start + stall), Some(start + stall));
+        backlog.record_start(GROUP_OPERATIONS, 1, start + stall);
+        assert_eq!(backlog.admit_commit(1, None, start + 2 * stall), None);
     }
 
     #[test]

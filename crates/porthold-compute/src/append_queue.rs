@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::ComputeConfig;
 use crate::inbox::Reply;
 use crate::queue_delay::{LogWait, WaitEstimator};
+use crate::waiting_commits::Backlog;
 
 /// A batch stops accepting records at this size. One record may exceed it.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -28,6 +29,7 @@ pub(crate) struct Batch {
     /// The bytes in flight at `queued_at`.
     preceding_bytes: u64,
     end_lsn: Lsn,
+    record_count: usize,
     /// The encoded records, until they are sent.
     pub bytes: Vec<u8>,
     /// The same records, once they are sent.
@@ -138,11 +140,12 @@ impl AppendQueue {
         self.get_bytes_in_flight() >= self.max_bytes
     }
 
-    pub fn estimate_wait(&self, is_subscriber_behind: bool) -> LogWait {
+    pub fn estimate_wait(&self, backlog: Option<Backlog>, is_subscriber_behind: bool) -> LogWait {
         let oldest_queued_at = self.batches.front().map(|batch| batch.queued_at);
         self.estimator.estimate_wait(
             self.get_bytes_in_flight(),
             oldest_queued_at,
+            backlog,
             is_subscriber_behind,
         )
     }
@@ -171,6 +174,7 @@ impl AppendQueue {
         let batch = self.batches.back_mut().expect("an open batch exists");
         self.end_lsn.0 += encode(batch) as u64;
         batch.end_lsn = self.end_lsn;
+        batch.record_count += 1;
         Durability { lsn: self.end_lsn, is_durable: Some(batch.is_durable.clone()) }
     }
 
@@ -200,6 +204,7 @@ impl AppendQueue {
             queued_at: Instant::now(),
             preceding_bytes: self.get_bytes_in_flight() as u64,
             end_lsn: self.end_lsn,
+            record_count: 0,
             bytes: Vec::with_capacity(2 * self.last_batch_bytes),
             sent_bytes: Bytes::new(),
             pages: Vec::with_capacity(self.last_batch_bytes.min(1 << 16) / 16),
@@ -277,7 +282,12 @@ impl AppendQueue {
         self.sent_count = self.sent_count.checked_sub(1).expect("the batch was sent");
         let batch = self.batches.pop_front().expect("a sent batch is queued");
         let bytes = batch.end_lsn.0 - self.durable_lsn.0;
-        self.estimator.record_acknowledgement(bytes, batch.preceding_bytes, batch.queued_at);
+        self.estimator.record_acknowledgement(
+            bytes,
+            batch.record_count,
+            batch.preceding_bytes,
+            batch.queued_at,
+        );
         self.durable_lsn = batch.end_lsn;
         batch
     }

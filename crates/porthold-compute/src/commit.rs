@@ -8,7 +8,7 @@ use futures::future::{OptionFuture, join3, try_join_all};
 use porthold_cache::{ReadOptions, Slice};
 use porthold_core::{
     CommitId, CommitIdSearch, Deadline, Epoch, Error, Lsn, Outcome, Priority, Result,
-    measure_commit,
+    lock_spinning, measure_commit,
 };
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::oneshot;
@@ -17,9 +17,11 @@ use tokio::time::timeout_at;
 use crate::append_queue::{Durability, Unconfirmed};
 use crate::forgotten_ids::search_dated_ids;
 use crate::inbox::{PageList, Reply, Request};
+use crate::queue_delay::is_timeout_long;
 use crate::sequencer::{Decision, OVERLOADED, PreparedCommit, Verdict};
 use crate::shared::Shared;
 use crate::transaction::{CheckedTransaction, Operation};
+use crate::waiting_commits::Ticket;
 use crate::{Compute, Transaction};
 
 /// How long past its deadline a commit whose read failed waits for the lookup of its id.
@@ -30,7 +32,7 @@ const STALE_ID_SECONDS: u64 = 3600;
 impl Compute {
     /// Commits `transaction` and returns its LSN once it is durable and visible here.
     ///
-    /// Dropping the future does not withdraw the commit: treat that as [`Error::Unknown`].
+    /// After the future is dropped, the commit may still run: treat that as [`Error::Unknown`].
     ///
     /// # Errors
     ///
@@ -53,7 +55,7 @@ impl Compute {
     ) -> Result<Lsn> {
         let queued = Attempt::prepare(&self.shared, transaction, Admission::Required, deadline)
             .await?
-            .queue(token)?;
+            .queue(token, None)?;
         queued.wait().await
     }
 
@@ -66,14 +68,16 @@ impl Compute {
     ///
     /// # Errors
     ///
-    /// As for [`Self::commit`]. It does not wait for a holder of the write lock, but fails with
-    /// [`Error::Overloaded`].
+    /// As for [`Self::commit`]. It does not wait for the write lock or for room in the log's queue,
+    /// but fails with [`Error::Overloaded`].
     pub async fn submit(
         &self,
         transaction: Transaction,
         deadline: Deadline,
     ) -> Result<PendingCommit> {
-        Attempt::prepare(&self.shared, transaction, Admission::Required, deadline).await?.sequence()
+        Attempt::prepare(&self.shared, transaction, Admission::Immediate, deadline)
+            .await?
+            .sequence()
     }
 }
 
@@ -115,6 +119,8 @@ impl Drop for Readers<'_> {
 #[derive(Clone, Copy)]
 pub(crate) enum Admission {
     Required,
+    /// Required, for a commit that cannot wait in the inbox.
+    Immediate,
     Granted,
     /// Granted by a chain of this epoch, which has waited for capacity.
     Chained(Epoch),
@@ -139,6 +145,7 @@ impl<'a> Attempt<'a> {
     ) -> Result<Self> {
         let (is_admitted, chain_epoch) = match admission {
             Admission::Required => (shared.can_admit(deadline), None),
+            Admission::Immediate => (shared.log_wait.load().can_meet(deadline), None),
             Admission::Granted => (true, None),
             Admission::Chained(epoch) => (true, Some(epoch)),
         };
@@ -154,6 +161,9 @@ impl<'a> Attempt<'a> {
             transaction,
             token: Lsn(0),
             deadline,
+            has_long_timeout: false,
+            ticket: Ticket::default(),
+            order_id: None,
             has_capacity: chain_epoch.is_some(),
             is_id_ahead: unix_seconds.is_some_and(|now| age.is_ahead_of(now)),
             is_id_stale: unix_seconds.is_some_and(|now| u64::from(age.0) + STALE_ID_SECONDS < now),
@@ -243,7 +253,7 @@ impl<'a> Attempt<'a> {
         let Self { mut readers, mut commit } = self;
         let (shared, deadline) = (readers.shared, commit.deadline);
         let (epoch, decision) = shared.run_sequenced(readers.epoch, |sequencer| {
-            if sequencer.lock.is_held() {
+            if sequencer.check_lock_demand() {
                 return Err(OVERLOADED);
             }
             commit.pages = std::mem::take(&mut readers.pages);
@@ -253,9 +263,9 @@ impl<'a> Attempt<'a> {
     }
 
     /// Fixes the commit's position in the serial order, and leaves its evaluation to the driver.
-    pub fn queue(self, token: Lsn) -> Result<QueuedCommit<'a>> {
+    pub fn queue(self, token: Lsn, order_id: Option<u64>) -> Result<QueuedCommit<'a>> {
         let Self { mut readers, mut commit } = self;
-        commit.token = token;
+        (commit.token, commit.order_id) = (token, order_id);
         let (shared, now, read_error) =
             (readers.shared, Deadline::now(), commit.read_error.clone());
         let deadline = match read_error {
@@ -267,27 +277,32 @@ impl<'a> Attempt<'a> {
             None => commit.deadline,
         };
         let (sender, reply) = oneshot::channel();
-        commit.pages = std::mem::take(&mut readers.pages);
-        let epoch = shared.queue_request(readers.epoch, Request::Commit(commit, sender))?;
-        Ok(QueuedCommit { shared, epoch, queued_at: now, deadline, read_error, reply })
+        commit.has_long_timeout = is_timeout_long(commit.deadline - now);
+        let ticket = shared.queue_commit(readers.epoch, commit, &mut readers.pages, sender)?;
+        let reply = Some(reply);
+        Ok(QueuedCommit { shared, ticket, queued_at: now, deadline, read_error, reply })
     }
 }
 
-/// A commit in the inbox, or past it.
+/// A commit in the inbox, or past it. Dropping it withdraws a commit that is waiting there.
 pub(crate) struct QueuedCommit<'a> {
     shared: &'a Arc<Shared>,
-    epoch: Epoch,
+    ticket: Ticket,
     queued_at: Deadline,
     deadline: Deadline,
     /// Set if the commit cannot run, and was queued only to find an earlier attempt.
     read_error: Option<Error>,
-    reply: oneshot::Receiver<Reply>,
+    /// `None` once the commit has been answered, or its caller has left.
+    reply: Option<oneshot::Receiver<Reply>>,
 }
 
 impl QueuedCommit<'_> {
-    pub async fn wait(self) -> Result<Lsn> {
-        let Self { shared, epoch, queued_at, deadline, read_error, reply } = self;
-        let result = match timeout_at(deadline, reply).await {
+    pub async fn wait(mut self) -> Result<Lsn> {
+        let (shared, deadline, Ticket(epoch, _)) = (self.shared, self.deadline, self.ticket);
+        let receiver = self.reply.as_mut().expect("only this call and the destructor take it");
+        let reply = timeout_at(deadline, receiver).await;
+        self.reply.take_if(|_| reply.is_ok());
+        let result = match reply {
             Ok(Ok(Reply::Durable(lsn))) => Ok(lsn),
             Ok(Ok(Reply::Decided(decision))) => {
                 PendingCommit::new(shared, epoch, decision, deadline).wait().await
@@ -295,10 +310,32 @@ impl QueuedCommit<'_> {
             Ok(Ok(Reply::Refused(error))) => Err(error),
             Ok(Ok(Reply::NotPrimary)) => Err(shared.create_read_only_error()),
             Ok(Err(_)) => Err(Unconfirmed::WriterClosed.into()),
-            Err(_) => Err(read_error.unwrap_or_else(|| Unconfirmed::Timeout.into())),
+            Err(_) if self.withdraw_commit() => {
+                let is_lock_busy = shared.is_lock_busy.load(Ordering::Relaxed);
+                let waiting_on = if is_lock_busy { "write-lock" } else { "log" };
+                Err(shared.create_timeout_error(waiting_on, Lsn(0)))
+            }
+            Err(_) => Err(self.read_error.take().unwrap_or_else(|| Unconfirmed::Timeout.into())),
         };
-        shared.timings.commit_waits.record_request_wait(queued_at.elapsed());
+        shared.timings.commit_waits.record_request_wait(self.queued_at.elapsed());
         result
+    }
+
+    /// Returns whether the commit was waiting, and so never runs.
+    fn withdraw_commit(&mut self) -> bool {
+        // The sequencer lets no commit wait whose receiver is closed.
+        if self.reply.take().is_none() {
+            return false;
+        }
+        // It is freed after the inbox is unlocked.
+        let commit = lock_spinning(&self.shared.inbox).withdraw_commit(self.ticket);
+        commit.is_some()
+    }
+}
+
+impl Drop for QueuedCommit<'_> {
+    fn drop(&mut self) {
+        self.withdraw_commit();
     }
 }
 

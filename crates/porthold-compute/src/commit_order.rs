@@ -1,6 +1,7 @@
 //! Ways to have several commits in flight in a guaranteed order.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use porthold_core::{Deadline, Epoch, Error, Lsn, Result};
 use tokio::sync::oneshot;
@@ -17,7 +18,11 @@ use crate::{Compute, PendingCommit, Transaction};
 pub struct CommitOrder {
     last: Option<Predecessor>,
     is_next_admitted: bool,
+    /// Drawn with the first commit.
+    id: Option<u64>,
 }
+
+static ORDER_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// Closes once a commit and all before it have left the order. A commit that leaves early sends
 /// its own predecessor instead.
@@ -178,6 +183,7 @@ impl Compute {
         let predecessor = order.last.replace(Predecessor(receiver));
         let mut turn = Turn { predecessor, successor: Some(sender) };
         let shared = self.shared.clone();
+        let order_id = *order.id.get_or_insert_with(|| ORDER_COUNT.fetch_add(1, Ordering::Relaxed));
         let admission = match std::mem::take(&mut order.is_next_admitted) {
             true => Admission::Granted,
             false => Admission::Required,
@@ -188,7 +194,7 @@ impl Compute {
                 if timeout_at(deadline, turn.wait_for_predecessors()).await.is_err() {
                     return Err(shared.create_timeout_error("earlier-commit", Lsn(0)));
                 }
-                attempt.queue(token)?
+                attempt.queue(token, Some(order_id))?
             };
             drop(turn);
             queued.wait().await

@@ -236,6 +236,7 @@ pub(crate) fn create_shared(
         is_replay_paused: Default::default(),
         is_takeover_deferred: Default::default(),
         sequencer: Default::default(),
+        is_lock_busy: Default::default(),
         inbox: Default::default(),
         driver_wakeup: Default::default(),
         counters: Default::default(),

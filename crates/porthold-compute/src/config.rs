@@ -66,8 +66,8 @@ pub struct ComputeConfig {
     pub takeover_delay: Duration,
     /// The source of the expiry times that pins state, and of the time that ids are compared with.
     pub wall_clock: WallClock,
-    /// The bytes of unacknowledged records at which new commits get `Overloaded`. So do those that
-    /// would wait for the log for half of their timeout.
+    /// The bytes of unacknowledged records at which new commits wait, and a `submit` gets
+    /// `Overloaded`. So does a commit that would wait for the log for half of its timeout.
     pub max_bytes_in_flight: usize,
     /// With this many appends unacknowledged, commits share the next one, up to 16 KiB.
     pub max_appends_in_flight: usize,

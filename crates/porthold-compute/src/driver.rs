@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use porthold_cache::CacheWriter;
-use porthold_core::{Error, LogWriter, Result};
+use porthold_core::{Error, LOCK_RESERVATION_TIMEOUT, LogWriter, Result};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -127,10 +127,11 @@ async fn write_log(
     let mut retired_batches: Vec<Batch> = Vec::new();
     let mut is_log_stalled = false;
     loop {
-        let (batches, has_free_append) = {
-            let queue = &mut lock_sequencer(OPERATIONS_PER_YIELD)?.queue;
+        let (batches, has_free_append, has_backlog, has_runnable_commits) = {
+            let Sequencer { queue, backlog, has_runnable_commits, .. } =
+                &mut *lock_sequencer(OPERATIONS_PER_YIELD)?;
             let batches: SmallVec<[_; 2]> = iter::from_fn(|| queue.take_unsent_batch()).collect();
-            (batches, queue.has_free_append())
+            (batches, queue.has_free_append(), backlog.is_some(), *has_runnable_commits)
         };
         for batch in batches {
             shared.counters.increment(Counter::Appends);
@@ -184,8 +185,10 @@ async fn write_log(
             }
             () = shared.driver_wakeup.notified() => {}
             // The log writer and the client port share this thread, and commits may never pause.
-            () = yield_now(), if has_commits => {}
+            () = yield_now(), if has_commits || has_runnable_commits => {}
             () = sleep(IDLE_WAKEUP_DELAY), if defers_commits => is_log_stalled = true,
+            // Waiting commits may be behind a waiter for the write lock that has left silently.
+            () = async { sleep(LOCK_RESERVATION_TIMEOUT).await }, if has_backlog => {}
         }
     }
 }

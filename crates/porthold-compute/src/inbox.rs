@@ -1,4 +1,4 @@
-//! Hands commits to the sequencer in groups.
+//! The primary's one queue of commits, which hands them to the sequencer in groups.
 //!
 //! The sequencer's state spans dozens of cache lines for each commit. Callers therefore queue their
 //! commits here under a short lock, and one task evaluates many at a time. See
@@ -9,9 +9,10 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::sequencer::{Decision, OVERLOADED, PreparedCommit};
+use crate::waiting_commits::{Ticket, WaitingCommits};
 
-/// The queued requests at which new commits are refused.
-const MAX_REQUEST_COUNT: usize = 1 << 16;
+/// The memory of the queued commits at which new ones are refused.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
 
 pub(crate) type PageList = SmallVec<[PageId; 8]>;
 pub(crate) type ReplySender = oneshot::Sender<Reply>;
@@ -51,6 +52,11 @@ pub(crate) struct Inbox {
     operation_count: usize,
     /// The value of `commit_count` that wakes the driver.
     wakeup_count: usize,
+    /// The memory of the commits in `requests`.
+    memory_bytes: usize,
+    ticket_count: u64,
+    /// They precede `requests`.
+    pub waiting: WaitingCommits,
 }
 
 impl Inbox {
@@ -69,18 +75,50 @@ impl Inbox {
     }
 
     pub fn check_capacity(&self) -> Result<()> {
-        if self.requests.len() < MAX_REQUEST_COUNT { Ok(()) } else { Err(OVERLOADED) }
+        let queued_bytes = self.memory_bytes + self.waiting.memory_bytes;
+        if queued_bytes < MAX_QUEUED_BYTES { Ok(()) } else { Err(OVERLOADED) }
     }
 
-    /// Queues `request`, and returns whether the driver must be woken.
-    pub fn push_request(&mut self, request: Request) -> bool {
-        let is_commit = matches!(request, Request::Commit(..));
-        if let Request::Commit(commit, _) = &request {
-            self.operation_count += commit.transaction.operations.len();
-        }
+    /// Queues a request about readers.
+    pub fn push_request(&mut self, request: Request) {
         self.requests.push(request);
-        self.commit_count += usize::from(is_commit);
-        is_commit && self.commit_count == self.wakeup_count
+    }
+
+    /// Queues `commit` in the open `epoch`. Returns its ticket, and whether the driver must be woken.
+    pub fn push_commit(
+        &mut self,
+        epoch: Epoch,
+        mut commit: PreparedCommit,
+        sender: ReplySender,
+    ) -> (Ticket, bool) {
+        self.ticket_count += 1;
+        let ticket = Ticket(epoch, self.ticket_count);
+        commit.ticket = ticket;
+        self.commit_count += 1;
+        self.operation_count += commit.transaction.operations.len();
+        self.memory_bytes += commit.estimate_memory_bytes();
+        self.requests.push(Request::Commit(commit, sender));
+        (ticket, self.commit_count == self.wakeup_count)
+    }
+
+    /// Removes and returns the commit of `ticket` if it is waiting, so that it never runs.
+    pub fn withdraw_commit(&mut self, ticket: Ticket) -> Option<PreparedCommit> {
+        let mut commit = self.waiting.remove_commit(ticket)?.commit;
+        if !commit.pages.is_empty() {
+            self.requests.push(Request::RemoveReaders(std::mem::take(&mut commit.pages)));
+        }
+        Some(commit)
+    }
+
+    /// Answers every queued commit of an epoch that has ended.
+    pub fn refuse_commits(mut self) {
+        let waiting = std::iter::from_fn(|| Some(self.waiting.pop_commit(true)?.sender));
+        let new = self.requests.into_iter().filter_map(|request| match request {
+            Request::Commit(_, sender) => Some(sender),
+            _ => None,
+        });
+        // A caller may have timed out.
+        waiting.chain(new).for_each(|sender| drop(sender.send(Reply::NotPrimary)));
     }
 
     /// Sets how many commits wake the driver, and returns whether that many are queued already.
@@ -97,7 +135,7 @@ impl Inbox {
         max_operation_count: usize,
     ) -> Vec<Request> {
         if self.operation_count <= max_operation_count {
-            (self.commit_count, self.operation_count) = (0, 0);
+            (self.commit_count, self.operation_count, self.memory_bytes) = (0, 0, 0);
             return std::mem::replace(&mut self.requests, buffer);
         }
         let mut taken_count = 0;
@@ -107,6 +145,7 @@ impl Inbox {
             if is_taken {
                 taken_count += commit.transaction.operations.len();
                 self.commit_count -= 1;
+                self.memory_bytes -= commit.estimate_memory_bytes();
             }
             is_taken
         }));

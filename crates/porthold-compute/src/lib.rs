@@ -51,11 +51,13 @@ mod metrics;
 mod pins;
 mod queue_delay;
 mod replay;
+mod scheduling;
 mod sequencer;
 mod shared;
 mod snapshot;
 mod transaction;
 mod uptime;
+mod waiting_commits;
 mod write_lock;
 
 pub use commit::PendingCommit;

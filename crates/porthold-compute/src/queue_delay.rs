@@ -6,8 +6,10 @@ use std::time::Duration;
 use porthold_core::Deadline;
 use tokio::time::Instant;
 
-/// A commit queues for at most half of the shortest recent timeout, within these bounds. One with a
-/// long timeout would otherwise build a queue in which every commit with a short one fails.
+use crate::waiting_commits::Backlog;
+
+/// A commit that cannot wait in the inbox queues for the log for at most half of the shortest recent
+/// timeout, within these bounds. A longer queue would fail every commit with a short timeout.
 const WAIT_BOUNDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(5));
 /// How long a timeout counts as recent.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(60);
@@ -17,6 +19,13 @@ const MEAN_WINDOW: Duration = Duration::from_secs(1);
 const CONGESTED_SHARE: f64 = 1.0 / 6.0;
 /// The bound is then this share of the mean wait, so the commit rate falls until that is over.
 const YIELDING_SHARE: f64 = 0.6;
+/// Commits with a long timeout may always have this much in flight.
+pub(crate) const MIN_BULK_WINDOW_BYTES: usize = 16 << 10;
+
+/// Returns whether a commit with `timeout` left waits in the inbox, to keep the log's queue short.
+pub(crate) fn is_timeout_long(timeout: Duration) -> bool {
+    timeout > 2 * WAIT_BOUNDS.0
+}
 
 /// The wait for the log, as of the last evaluation of commits.
 #[derive(Clone, Copy, Default)]
@@ -27,9 +36,28 @@ pub(crate) struct LogWait {
     /// Of recent records, beyond the shortest latency.
     mean_wait: Duration,
     max_wait: Duration,
+    /// When the oldest waiting commit was queued, and the time that the log needs for all of them.
+    backlog: Option<(Instant, Duration)>,
 }
 
 impl LogWait {
+    /// Returns the wait of a commit that only its own timeout limits.
+    pub fn remove_bound(self) -> Self {
+        Self { max_wait: Duration::MAX, ..self }
+    }
+
+    /// As [`Self::can_meet`], for a commit that may wait in the inbox.
+    pub fn can_meet_from_inbox(mut self, deadline: Deadline) -> bool {
+        if self.oldest_queued_at.is_some() && is_timeout_long(deadline - Instant::now()) {
+            self = self.remove_bound();
+            if let Some((queued_at, wait)) = self.backlog {
+                self.oldest_queued_at = self.oldest_queued_at.min(Some(queued_at));
+                self.expected_wait += wait;
+            }
+        }
+        self.can_meet(deadline)
+    }
+
     /// Returns whether a new record is expected to be durable in half of the time to `deadline`. Its
     /// own size does not count, so that a large commit cannot starve.
     pub fn can_meet(&self, deadline: Deadline) -> bool {
@@ -57,13 +85,21 @@ pub(crate) struct WaitEstimator {
     acknowledged_at: Option<Instant>,
     /// The shortest time that a batch has taken, which no refusal can shorten.
     min_latency: Option<Duration>,
+    /// The time of the last batch that had no queue before it, or of a later one that took less.
+    unloaded_latency: Duration,
     /// The shortest recent timeout, and when it was seen.
     min_timeout: Option<(Duration, Instant)>,
 }
 
 impl WaitEstimator {
     /// Records a batch of `bytes` that was queued behind `preceding_bytes`.
-    pub fn record_acknowledgement(&mut self, bytes: u64, preceding_bytes: u64, queued_at: Instant) {
+    pub fn record_acknowledgement(
+        &mut self,
+        bytes: u64,
+        record_count: usize,
+        preceding_bytes: u64,
+        queued_at: Instant,
+    ) {
         let now = Instant::now();
         let elapsed = now - self.acknowledged_at.replace(now).unwrap_or(now);
         let decay = (-elapsed.div_duration_f64(MEAN_WINDOW)).exp();
@@ -72,6 +108,32 @@ impl WaitEstimator {
         self.bytes = self.bytes * decay + bytes as f64;
         self.seconds_per_byte = (now - queued_at).as_secs_f64() / (preceding_bytes + bytes) as f64;
         self.min_latency = Some(self.min_latency.unwrap_or(Duration::MAX).min(now - queued_at));
+        let max_bytes = MIN_BULK_WINDOW_BYTES as u64;
+        let is_unloaded =
+            preceding_bytes < max_bytes && (bytes <= 2 * max_bytes || record_count == 1);
+        if is_unloaded || now - queued_at < self.unloaded_latency {
+            self.unloaded_latency = now - queued_at;
+        }
+    }
+
+    /// Returns the bytes in flight that make a record queue for half as long as a short timeout allows.
+    pub fn compute_bulk_window(&self, is_subscriber_behind: bool) -> usize {
+        let bound = self.lower_bound(WAIT_BOUNDS.0, is_subscriber_behind);
+        let bytes = (self.unloaded_latency + bound / 2).as_secs_f64() / self.seconds_per_byte;
+        MIN_BULK_WINDOW_BYTES.max(bytes as usize)
+    }
+
+    fn get_mean_wait(&self) -> Duration {
+        Duration::from_secs_f64(self.waited_byte_seconds / self.bytes.max(1.0))
+            .saturating_sub(self.min_latency.unwrap_or_default())
+    }
+
+    /// Returns `bound`, or less while the log cannot feed its subscribers.
+    fn lower_bound(&self, bound: Duration, is_subscriber_behind: bool) -> Duration {
+        if is_subscriber_behind && self.get_mean_wait() > bound.mul_f64(CONGESTED_SHARE) {
+            return self.get_mean_wait().mul_f64(YIELDING_SHARE);
+        }
+        bound
     }
 
     pub fn record_timeout(&mut self, timeout: Duration, now: Instant) {
@@ -84,18 +146,20 @@ impl WaitEstimator {
         &self,
         queued_bytes: usize,
         oldest_queued_at: Option<Instant>,
+        backlog: Option<Backlog>,
         is_subscriber_behind: bool,
     ) -> LogWait {
         let min_latency = self.min_latency.unwrap_or_default();
         let min_timeout = self.min_timeout.map_or(Duration::MAX, |(timeout, _)| timeout);
-        let mut bound = (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1);
-        let mean_wait = Duration::from_secs_f64(self.waited_byte_seconds / self.bytes.max(1.0))
-            .saturating_sub(min_latency);
-        if is_subscriber_behind && mean_wait > bound.mul_f64(CONGESTED_SHARE) {
-            bound = mean_wait.mul_f64(YIELDING_SHARE);
+        let bound = (min_timeout / 2).clamp(WAIT_BOUNDS.0, WAIT_BOUNDS.1);
+        let estimate_time = |bytes| Duration::from_secs_f64(bytes as f64 * self.seconds_per_byte);
+        LogWait {
+            oldest_queued_at,
+            expected_wait: estimate_time(queued_bytes),
+            mean_wait: self.get_mean_wait(),
+            max_wait: min_latency + self.lower_bound(bound, is_subscriber_behind),
+            backlog: backlog.map(|it| (it.oldest_queued_at, estimate_time(it.record_bytes))),
         }
-        let expected_wait = Duration::from_secs_f64(queued_bytes as f64 * self.seconds_per_byte);
-        LogWait { oldest_queued_at, expected_wait, mean_wait, max_wait: min_latency + bound }
     }
 }
 
@@ -108,8 +172,8 @@ mod tests {
         let mut estimator = WaitEstimator::default();
         let queued_at = Instant::now();
         tokio::time::advance(Duration::from_millis(2)).await;
-        estimator.record_acknowledgement(100, 0, queued_at);
-        let wait = estimator.estimate_wait(1 << 20, Some(Instant::now()), false);
+        estimator.record_acknowledgement(100, 1, 0, queued_at);
+        let wait = estimator.estimate_wait(1 << 20, Some(Instant::now()), None, false);
         let can_meet =
             |timeout_ms| wait.can_meet(Deadline::now() + Duration::from_millis(timeout_ms));
         tokio::time::advance(Duration::from_millis(300)).await;

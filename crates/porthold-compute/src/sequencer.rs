@@ -21,9 +21,10 @@ use crate::forgotten_ids::check_id_age;
 use crate::inbox::{PageList, Reply, ReplySender, Request};
 use crate::metrics::{Counter, Counters};
 use crate::pins::PinTimer;
-use crate::queue_delay::LogWait;
+use crate::queue_delay::{LogWait, MIN_BULK_WINDOW_BYTES};
 use crate::snapshot::check_token_issued;
 use crate::transaction::{CheckedTransaction, Operation, Transaction, hash_commit_id};
+use crate::waiting_commits::{Backlog, Ticket};
 use crate::write_lock::LockQueue;
 
 pub(crate) const OVERLOADED: Error = Error::Overloaded { retry_after_ms: 20 };
@@ -57,6 +58,11 @@ pub(crate) struct PreparedCommit {
     /// The token of the commit's session, or 0.
     pub token: Lsn,
     pub deadline: Deadline,
+    /// See [`is_timeout_long`](crate::queue_delay::is_timeout_long). These three are set as it is queued.
+    pub has_long_timeout: bool,
+    pub ticket: Ticket,
+    /// Names its [`CommitOrder`](crate::CommitOrder).
+    pub order_id: Option<u64>,
     /// Whether the caller has waited for capacity in the queue, and so is not refused for it.
     pub has_capacity: bool,
     /// Whether the id is dated in the future of this compute's clock.
@@ -78,6 +84,12 @@ pub(crate) struct PreparedCommit {
 }
 
 impl PreparedCommit {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let CheckedTransaction { operations, payload_bytes, .. } = &self.transaction;
+        let slice_bytes = self.bytes.len() + 2 * size_of_val(&self.page_lsns[..]);
+        size_of::<Request>() + size_of_val(&operations[..]) + payload_bytes + slice_bytes
+    }
+
     /// Returns the outcomes that the searches of the log have found.
     fn list_searched_entries(&self) -> impl Iterator<Item = CommitIdEntry> {
         let dated_searches = self.dated_searches.as_deref().into_iter().flatten().flatten();
@@ -100,8 +112,13 @@ pub(crate) struct Sequencer {
     pub request_buffer: Vec<Request>,
     pub ids: CommitIdTable,
     pub lock: LockQueue,
-    /// The commits without the lock that wait for a hold to end, in order.
-    pub deferred_commits: VecDeque<(PreparedCommit, ReplySender)>,
+    /// The inbox's waiting commits, of which some may have been withdrawn since.
+    pub backlog: Option<Backlog>,
+    /// Whether only a limit on operations has kept one of them from running.
+    pub has_runnable_commits: bool,
+    /// A commit with a long timeout waits while this much is in flight, unless there is credit.
+    pub bulk_window_bytes: usize,
+    pub bulk_credit_bytes: isize,
     /// The commit records of this epoch.
     pub commit_count: u64,
     /// A gap starts an epoch, so these do not change.
@@ -130,34 +147,15 @@ impl Sequencer {
             request_buffer: Vec::new(),
             ids,
             lock: LockQueue::default(),
-            deferred_commits: VecDeque::new(),
+            backlog: None,
+            has_runnable_commits: false,
+            bulk_window_bytes: MIN_BULK_WINDOW_BYTES,
+            bulk_credit_bytes: 0,
             commit_count: 0,
             gaps,
             overlay: ChangeSet::default(),
             working_set: ChangeSet::default(),
         }
-    }
-
-    /// Executes `requests` in order, and keeps their storage in `request_buffer`.
-    pub fn execute_requests(&mut self, mut requests: Vec<Request>, counters: &Counters) {
-        for request in &requests {
-            if let Request::Commit(commit, _) = request {
-                commit.transaction.lookup_ids.iter().for_each(|&id| self.ids.prefetch_entry(id));
-            }
-        }
-        for request in requests.drain(..) {
-            match request {
-                Request::AddReaders(pages) => {
-                    pages.iter().for_each(|&page| self.overlay.add_reader(page));
-                }
-                Request::RemoveReaders(pages) => self.remove_readers(&pages),
-                Request::Commit(commit, sender) if self.lock.is_held() => {
-                    self.defer_commit(commit, sender);
-                }
-                Request::Commit(commit, sender) => self.execute_commit(commit, sender, counters),
-            }
-        }
-        self.request_buffer = requests;
     }
 
     /// Decides a queued commit, and has `sender` answered.
@@ -179,7 +177,7 @@ impl Sequencer {
     }
 
     /// Returns the decision for a commit whose id has an outcome already.
-    fn find_earlier_attempt(&self, commit: &PreparedCommit) -> Option<Decision> {
+    pub fn find_earlier_attempt(&self, commit: &PreparedCommit) -> Option<Decision> {
         let digest = commit.transaction.outcome.digest;
         let CommitIdEntry { outcome, lsn } =
             commit.transaction.lookup_ids.iter().find_map(|&id| {
@@ -264,7 +262,9 @@ impl Sequencer {
     /// Removes the oldest batch from the overlay. It must be durable and published, and the inbox
     /// must have been drained since.
     pub fn retire_batch(&mut self) -> Batch {
+        let start_lsn = self.queue.durable_lsn;
         let batch = self.queue.pop_durable_batch();
+        self.update_bulk_capacity((self.queue.durable_lsn.0 - start_lsn.0) as usize);
         if self.lock.is_used() {
             self.queue.retain_records(&batch);
             drop(self.advance_lock_waiters());
@@ -287,7 +287,9 @@ impl Sequencer {
     }
 
     pub fn estimate_log_wait(&self) -> LogWait {
-        self.queue.estimate_wait(self.writer.is_subscriber_behind())
+        // The length of a hold says nothing about the log.
+        let backlog = self.backlog.filter(|_| !self.lock.is_held());
+        self.queue.estimate_wait(backlog, self.writer.is_subscriber_behind())
     }
 
     /// Returns whether a record that is due at `deadline` may join the queue.

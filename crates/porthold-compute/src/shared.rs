@@ -17,14 +17,15 @@ use tokio::time::Instant;
 
 use crate::ComputeConfig;
 use crate::forgotten_ids::ForgottenIds;
-use crate::inbox::{Inbox, Reply, Request};
+use crate::inbox::{Inbox, PageList, ReplySender, Request};
 use crate::latest::LatestGroups;
 use crate::lease::Lease;
 use crate::log_monitor::LogMonitor;
 use crate::metrics::{Counters, Timings};
 use crate::queue_delay::LogWait;
-use crate::sequencer::Sequencer;
+use crate::sequencer::{PreparedCommit, Sequencer};
 use crate::uptime::UptimeClock;
+use crate::waiting_commits::Ticket;
 
 /// The delay before a background task repeats a failed request.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -73,6 +74,8 @@ pub(crate) struct Shared {
     pub forgotten_ids: CachePadded<ForgottenIds>,
     /// Mirrors [`Sequencer::estimate_log_wait`].
     pub log_wait: CachePadded<AtomicCell<LogWait>>,
+    /// Whether the waiting commits wait for the write lock, and not for the log.
+    pub is_lock_busy: AtomicBool,
     pub inbox: CachePadded<Mutex<Inbox>>,
     /// Wakes the driver for commits, a new log status or a change of `is_replay_paused`.
     pub driver_wakeup: CachePadded<Notify>,
@@ -141,7 +144,7 @@ impl Shared {
 
     /// Returns whether the log is expected to take a new commit well before `deadline`.
     pub fn can_admit(&self, deadline: Instant) -> bool {
-        self.log_wait.load().can_meet(deadline)
+        self.log_wait.load().can_meet_from_inbox(deadline)
     }
 
     /// Locks the sequencer, if there is one, and executes the requests in the inbox. Only the
@@ -152,15 +155,16 @@ impl Shared {
     ) -> Option<MappedMutexGuard<'_, Sequencer>> {
         let mut sequencer =
             MutexGuard::try_map(lock_spinning(&self.sequencer), Option::as_mut).ok()?;
-        let buffer = std::mem::take(&mut sequencer.request_buffer);
-        let requests = lock_spinning(&self.inbox).take_requests(buffer, max_operation_count);
-        sequencer.execute_requests(requests, &self.counters);
+        sequencer.execute_requests(self, max_operation_count);
         self.update_mirrors(&sequencer);
         Some(sequencer)
     }
 
     fn update_mirrors(&self, sequencer: &Sequencer) {
         self.log_wait.store(sequencer.estimate_log_wait());
+        if sequencer.backlog.is_some() {
+            self.is_lock_busy.store(sequencer.is_lock_busy(), Ordering::Relaxed);
+        }
         self.forgotten_ids.copy_from(&sequencer.ids);
         let Lsn(search_lsn) = sequencer.get_search_lsn();
         // Every commit reads this, and it changes only if ids are undated.
@@ -201,23 +205,44 @@ impl Shared {
         result.ok_or_else(|| self.create_read_only_error())
     }
 
-    /// Queues `request`, if this compute accepts commits (in `epoch`, if given), and returns the
-    /// epoch. Only a request that starts a commit is refused for lack of capacity.
-    pub fn queue_request(&self, epoch: Option<Epoch>, request: Request) -> Result<Epoch> {
-        let mut inbox = lock_spinning(&self.inbox);
+    /// Locks the inbox and returns its epoch, if this compute accepts commits (in `epoch`, if given).
+    fn lock_open_inbox(&self, epoch: Option<Epoch>) -> Result<(MutexGuard<'_, Inbox>, Epoch)> {
+        let inbox = lock_spinning(&self.inbox);
         let Some(open_epoch) = inbox.find_epoch(epoch) else {
             drop(inbox);
             return Err(self.create_read_only_error());
         };
+        Ok((inbox, open_epoch))
+    }
+
+    /// Queues a request about readers, and returns the epoch. Only one with no `epoch`, which starts a
+    /// commit, is refused for lack of capacity.
+    pub fn queue_request(&self, epoch: Option<Epoch>, request: Request) -> Result<Epoch> {
+        let (mut inbox, open_epoch) = self.lock_open_inbox(epoch)?;
         if epoch.is_none() {
             inbox.check_capacity()?;
         }
-        let must_wake = inbox.push_request(request);
+        inbox.push_request(request);
+        Ok(open_epoch)
+    }
+
+    /// Queues `commit`, which takes the readers of `pages` unless it is refused.
+    pub fn queue_commit(
+        &self,
+        epoch: Option<Epoch>,
+        mut commit: PreparedCommit,
+        pages: &mut PageList,
+        sender: ReplySender,
+    ) -> Result<Ticket> {
+        let (mut inbox, open_epoch) = self.lock_open_inbox(epoch)?;
+        inbox.check_capacity()?;
+        commit.pages = std::mem::take(pages);
+        let (ticket, must_wake) = inbox.push_commit(open_epoch, commit, sender);
         drop(inbox);
         if must_wake {
             self.driver_wakeup.notify_one();
         }
-        Ok(open_epoch)
+        Ok(ticket)
     }
 
     pub fn open_sequencer(&self, sequencer: Sequencer) {
@@ -233,17 +258,10 @@ impl Shared {
     pub fn close_sequencer(&self) {
         let mut guard = self.sequencer.lock();
         self.is_primary.store(false, Ordering::Release);
-        let mut inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
-        let mut sequencer = guard.take();
+        let inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
+        let sequencer = guard.take();
         drop(guard);
-        let deferred_commits = sequencer.iter_mut().flat_map(|it| it.deferred_commits.drain(..));
-        let requests = deferred_commits.map(|(commit, sender)| Request::Commit(commit, sender));
-        for request in requests.chain(inbox.take_requests(Vec::new(), usize::MAX)) {
-            if let Request::Commit(_, sender) = request {
-                // The caller may have timed out.
-                let _ = sender.send(Reply::NotPrimary);
-            }
-        }
+        inbox.refuse_commits();
         drop(sequencer);
     }
 

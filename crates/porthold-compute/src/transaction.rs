@@ -230,6 +230,8 @@ pub(crate) struct CheckedTransaction {
     pub id_lsn: Option<Lsn>,
     pub since: Option<Lsn>,
     pub operations: Vec<Operation>,
+    /// The length of the operations' `bytes`.
+    pub payload_bytes: usize,
 }
 
 impl CheckedTransaction {
@@ -249,16 +251,24 @@ impl CheckedTransaction {
         if operations.is_empty() {
             return Err(Error::Invalid("the commit has no operations".into()));
         }
-        let mut digest = 0;
+        let (mut digest, mut payload_bytes) = (0, 0);
         for (index, operation) in operations.iter().enumerate() {
             operation
                 .validate(page_count)
                 .map_err(|reason| Error::Invalid(format!("operation={index} {reason}")))?;
             digest = operation.compute_digest(digest);
+            if let Operation::Write { bytes, .. } | Operation::Check { bytes, .. } = operation {
+                payload_bytes += bytes.len();
+            }
         }
         let (stored_id, lookup_ids) = hash_spellings(&id);
         let outcome = Outcome { age, ..Outcome::new(stored_id, digest) };
-        Ok(Self { outcome, lookup_ids, id_lsn, since, operations })
+        Ok(Self { outcome, lookup_ids, id_lsn, since, operations, payload_bytes })
+    }
+
+    /// Returns about the length of its record, which has a header for the commit and for each change.
+    pub fn estimate_record_bytes(&self) -> usize {
+        40 + 20 * self.operations.len() + self.payload_bytes
     }
 
     /// Returns whether the log may hold an earlier attempt in its archive. That includes a

@@ -121,7 +121,7 @@ async fn pipeline_of_commits_waits_for_a_log_that_cannot_feed_its_subscribers() 
             let append = appends.wait_for_held().await;
             if server.get_metric("port_overloaded_errors_total") < 2 {
                 other_client
-                    .send(&format!("TAG 1 TXN.COMMIT b{index} TIMEOUT 60000 WRITE 2 0 b"))
+                    .send(&format!("TAG 1 TXN.COMMIT b{index} TIMEOUT 1000 WRITE 2 0 b"))
                     .await;
                 tokio::time::sleep(Duration::from_millis(500)).await;
             }

@@ -243,9 +243,9 @@ impl LockSession {
         let _ = self.run_sequenced(|session, sequencer| {
             match state {
                 State::Idle => {}
-                State::Waiting { ticket } => sequencer.lock.remove_waiter(ticket),
+                State::Waiting { ticket } => sequencer.remove_lock_waiter(ticket, &session.shared),
                 State::Holding { next_commit } => {
-                    sequencer.end_hold(next_commit.generation.number, &session.shared.counters);
+                    sequencer.end_hold(next_commit.generation.number, &session.shared);
                 }
             }
             Ok(())
@@ -316,7 +316,7 @@ impl LockSession {
             }
             let result = sequencer.append_locked_record(&mut record);
             if result.is_err() || after == AfterCommit::Release {
-                sequencer.end_hold(id.generation.number, &session.shared.counters);
+                sequencer.end_hold(id.generation.number, &session.shared);
             }
             result
         });
@@ -359,7 +359,7 @@ impl LockSession {
             let entry = sequencer.ids.find_entry(stored_id);
             let forgotten_lsn = sequencer.ids.get_forgotten_lsn();
             if id.generation.epoch == session.epoch {
-                sequencer.end_hold(id.generation.number, &session.shared.counters);
+                sequencer.end_hold(id.generation.number, &session.shared);
             }
             if entry.is_none() && id.after_lsn < forgotten_lsn {
                 return Err(Error::Expired(format!(

@@ -95,6 +95,11 @@ impl LockQueue {
         self.is_held
     }
 
+    /// Returns whether the lock is held or awaited.
+    pub fn is_in_demand(&self) -> bool {
+        self.is_held || !self.waiters.is_empty()
+    }
+
     pub fn is_held_by(&self, generation_number: u64) -> bool {
         self.is_held && self.grant_count == generation_number
     }
@@ -114,13 +119,7 @@ impl LockQueue {
         signal: &Arc<Signal>,
         can_grant: bool,
     ) -> Result<Option<u64>> {
-        if let Some((offered_ticket, offered_at)) = self.offer
-            && offered_ticket != ticket
-            && offered_at.elapsed() >= LOCK_RESERVATION_TIMEOUT
-        {
-            // Its event is still raised, so it returns to its position if it was only descheduled.
-            self.remove_waiter(offered_ticket);
-        }
+        self.end_expired_offer(Some(ticket));
         let first_ticket = self.offer.map(|(ticket, _)| ticket);
         let first_ticket = first_ticket.or_else(|| self.waiters.keys().next().copied());
         if !self.is_held && can_grant && first_ticket.is_none_or(|first| first == ticket) {
@@ -139,6 +138,18 @@ impl LockQueue {
             self.waiters.insert(ticket, Waiter { signal: signal.clone(), is_near: false });
         }
         Ok(None)
+    }
+
+    /// Removes a waiter other than `exempt_ticket` that has not taken its offer, and returns whether it has.
+    pub fn end_expired_offer(&mut self, exempt_ticket: Option<u64>) -> bool {
+        let Some((ticket, offered_at)) = self.offer else { return false };
+        let is_expired =
+            Some(ticket) != exempt_ticket && offered_at.elapsed() >= LOCK_RESERVATION_TIMEOUT;
+        if is_expired {
+            // Its event is still raised, so it returns to its position if it was only descheduled.
+            self.remove_waiter(ticket);
+        }
+        is_expired
     }
 
     pub fn remove_waiter(&mut self, ticket: u64) {

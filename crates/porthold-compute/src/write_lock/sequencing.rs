@@ -5,14 +5,11 @@ use porthold_core::Result;
 use super::LockedRecord;
 use super::queue::Wakeups;
 use crate::append_queue::Durability;
-use crate::inbox::{Reply, ReplySender};
-use crate::metrics::Counters;
-use crate::sequencer::{OVERLOADED, PreparedCommit, Sequencer};
+use crate::sequencer::{OVERLOADED, Sequencer};
+use crate::shared::Shared;
 
 /// The lock is not granted while more than this is not durable, since its holder needs a copy.
 pub const MAX_GRANT_PENDING_BYTES: usize = 4 << 20;
-/// The most commits without the lock that wait for a hold to end. A further one is refused.
-const MAX_DEFERRED_COMMIT_COUNT: usize = 1 << 16;
 
 impl Sequencer {
     pub(super) fn can_grant_lock(&self) -> bool {
@@ -23,28 +20,31 @@ impl Sequencer {
         self.lock.advance_waiters(self.can_grant_lock())
     }
 
-    /// Keeps a commit without the lock until the hold has ended.
-    pub fn defer_commit(&mut self, commit: PreparedCommit, sender: ReplySender) {
-        while self.deferred_commits.front().is_some_and(|(_, sender)| sender.is_closed()) {
-            let (abandoned, _) = self.deferred_commits.pop_front().expect("it has a front");
-            self.remove_readers(&abandoned.pages);
+    /// Returns whether commits without the lock must wait for it. It first ends an expired offer.
+    pub fn check_lock_demand(&mut self) -> bool {
+        if self.lock.end_expired_offer(None) {
+            drop(self.advance_lock_waiters());
         }
-        if self.deferred_commits.len() < MAX_DEFERRED_COMMIT_COUNT {
-            self.deferred_commits.push_back((commit, sender));
-        } else {
-            self.remove_readers(&commit.pages);
-            // The caller may have timed out.
-            let _ = sender.send(Reply::Refused(OVERLOADED));
-        }
+        self.lock.is_in_demand()
+    }
+
+    /// Returns whether the lock is in demand, and not only because its waiters wait for the log.
+    pub fn is_lock_busy(&self) -> bool {
+        self.lock.is_held() || (self.lock.is_in_demand() && self.can_grant_lock())
     }
 
     /// Ends the hold `generation_number`, unless it has ended, and runs the commits that waited.
-    pub(super) fn end_hold(&mut self, generation_number: u64, counters: &Counters) {
+    pub(super) fn end_hold(&mut self, generation_number: u64, shared: &Shared) {
         if self.lock.is_held_by(generation_number) {
             self.lock.end_hold();
-            while let Some((commit, sender)) = self.deferred_commits.pop_front() {
-                self.execute_commit(commit, sender, counters);
-            }
+            self.run_waiting_commits(shared, usize::MAX);
+        }
+    }
+
+    pub(super) fn remove_lock_waiter(&mut self, ticket: u64, shared: &Shared) {
+        self.lock.remove_waiter(ticket);
+        if !self.lock.is_in_demand() {
+            self.run_waiting_commits(shared, usize::MAX);
         }
     }
 

@@ -91,9 +91,7 @@ async fn commits_with_a_long_timeout_leave_room_for_those_with_a_short_one() {
     );
 }
 
-/// A known issue: see `journal/bugs/backups/payment-refused-after-import.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "every payment was refused")]
 async fn commits_with_a_short_timeout_are_admitted_after_an_import() {
     let primary = Cluster::new().start_primary().await;
     limit_log_rate(&primary, Arc::new((COMMITS_PER_SECOND / 2).into()));
@@ -106,6 +104,38 @@ async fn commits_with_a_short_timeout_are_admitted_after_an_import() {
     let (_, (successes, refusals)) = tokio::join!(import, payments);
     assert!(refusals < 100, "every payment was refused");
     assert_eq!(successes, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_of_commits_with_a_short_timeout_leaves_a_share_to_the_others() {
+    let primary = Cluster::new().start_primary().await;
+    limit_log_rate(&primary, Arc::new((COMMITS_PER_SECOND / 2).into()));
+    let duration = Duration::from_secs(30);
+    let ((long_successes, _), (short_successes, _)) = tokio::join!(
+        offer_commits(&primary, duration, Duration::from_secs(4)),
+        offer_commits(&primary, duration, Duration::from_secs(1)),
+    );
+    assert!(long_successes >= 10 && short_successes >= 25, "{long_successes}% {short_successes}%");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overload_of_commits_with_a_long_timeout_is_refused_early() {
+    let primary = Cluster::new().start_primary().await;
+    limit_log_rate(&primary, Arc::new((COMMITS_PER_SECOND / 2).into()));
+    let (successes, refusals) =
+        offer_commits(&primary, Duration::from_secs(30), Duration::from_secs(4)).await;
+    assert!(successes >= 48 && successes + refusals >= 98, "{successes}% {refusals}%");
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_keeps_its_rate_after_the_latency_of_the_log_has_risen() {
+    let primary = Cluster::new().start_primary().await;
+    let timeout = Duration::from_secs(60);
+    assert_eq!(offer_commits(&primary, Duration::from_secs(1), timeout).await, (100, 0));
+    primary.log.gates().append.replies.set_delay(Duration::from_millis(700));
+    let (started_at, duration) = (Deadline::now(), Duration::from_secs(20));
+    assert_eq!(offer_commits(&primary, duration, timeout).await, (100, 0));
+    assert!(started_at.elapsed() < duration + Duration::from_secs(2), "{:?}", started_at.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@ mod client_lsns;
 mod clock_steps;
 mod commit_ids;
 mod commit_order;
+mod commit_queue;
 mod divergence;
 mod failover;
 mod fixture;

@@ -158,7 +158,10 @@ async fn refuses_new_commits_under_overload_but_answers_duplicates() {
     primary.log.gates().append.requests.hold_all();
     let _first = primary.submit_commit("b", &[create_write(1, 2)]).await;
     let second = primary.submit_commit("c", &[create_write(1, 3)]).await;
-    assert_error!(primary.run_commit("d", &[create_write(1, 4)]).await, Error::Overloaded { .. });
+    let transaction = create_transaction("d", &[create_write(1, 4)]);
+    let deadline = create_deadline() - TIMEOUT / 2;
+    assert_error!(primary.submit(transaction.clone(), deadline).await, Error::Overloaded { .. });
+    assert_error!(primary.commit(transaction, deadline).await, Error::Timeout { .. });
     primary.log.gates().append.requests.open();
     second.wait().await.unwrap();
     assert_eq!(primary.read_latest(1).await, 3);

@@ -50,6 +50,32 @@ async fn wait_until_closed(log: &LogClient) {
 }
 
 #[tokio::test]
+async fn writer_stays_active_while_its_thread_is_blocked() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let (log, observer) = (cluster.connect("writer"), connect_observer(&cluster, 0));
+    let (opened_sender, opened) = tokio::sync::oneshot::channel();
+    let (_stop_sender, stop) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let _history = runtime.block_on(async {
+            let history = History::open(&log).await;
+            // The writer's task starts meanwhile.
+            log.read_status(create_deadline()).await.unwrap();
+            history
+        });
+        opened_sender.send(()).unwrap();
+        stop.recv().unwrap_err();
+    });
+    opened.await.unwrap();
+    sleep(OBSERVATION_PERIOD).await;
+    let deadline = create_deadline();
+    while !observer.read_status(deadline).await.unwrap().is_writer_active {
+        assert!(Instant::now() < deadline, "the log reports the writer as inactive");
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[tokio::test]
 async fn writer_stays_open_when_the_follower_that_forwards_it_dies() {
     let mut cluster = TestCluster::start_with_stable_leader().await;
     let [leader, followers @ ..] = cluster.list_roles().await;
