@@ -11,8 +11,9 @@ could write, at one commit for each round trip to the log. Any process on any co
 |---|---|---|
 | Where the lock is | In the sequencer, so it ends with the epoch and the overlay. A commit cannot outlive its base, with no check | A `CheckLsn` in each commit: an LSN that is not durable can mean another record after a failover |
 | How a holder sees what is not durable | It gets the log's tail as records, and indexes them in `PendingChanges`. The sequencer does no extra work, and a replica's writer also gets the durable records that it has yet to replay | A shared ring: it needs a second path for replicas, and the median tail is only 1 to 4 KB. Folded pages: they cannot be sent ahead and then extended |
-| Commits without the lock | They wait in the sequencer, and run between holds. `submit` and chains, which cannot wait there, get `Overloaded` | Failing the holder starves it. Letting them through is wrong, since the holder's reads are not known |
+| Commits without the lock | They wait in [the inbox](commit-queue.md), and run between holds. `submit` and chains, which cannot wait there, get `Overloaded` | Failing the holder starves it. Letting them through is wrong, since the holder's reads are not known |
 | A silent holder | A thread sends heartbeats, and 2 s without one closes the connection. The node counts ticks, so its own pause does not count | The state in `/proc`: it misses a frozen cgroup and another machine. A limit on the hold: it ends long transactions |
+| A holder that waits for its own node | It [gives the lock up](../bugs/sqlite/isolated-replica-holds-write-lock.md) after 2 s, and continues if nothing has committed | Failing at once: a lone writer would fail in each stall of the page service |
 | A lost reply | The id is the generation, the grant's end LSN and an index. `Resolve` ends that hold and looks the id up, on any later primary | Sending the commit again: its base may be gone |
 | A writer on a replica | Its node passes frames unchanged, over one connection, which it closes at a new epoch | A connection for each writer: the admin port has few descriptors |
 | A waiter that leaves silently, as SQLite's busy handler does | Its position expires after 50 ms | Giving up the position at each timeout: three more round trips a commit, and no order |

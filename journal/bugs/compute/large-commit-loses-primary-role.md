@@ -12,6 +12,6 @@
   A stalled link to the same leader keeps its call, and so its partial batch. An append's fragments have 64 KiB.
 - **Failed attempt:** Fragments of 64 KiB for every request broke large searches for ids, since a call's first request must fit one fragment.
 - **Cost:** Two more connections in each such silence. The leader copies an append of 64 KiB to 1 MiB once more.
-- **Limits:** [A much slower link](slow-fragment-deposes-primary.md) still deposes the primary. By the source, a writer that is cut off from a leader that stays,
+- **Limits:** [A much slower link](slow-fragment-deposes-primary.md) still deposed the primary. By the source, a writer that is cut off from a leader that stays,
   or whose forwarding follower pauses, still waits for the doubled timeout. Six such cuts deposed none in 3 runs.
 - **Tests:** `writer_stays_active_during_a_large_commit`, `writer_finds_each_new_leader_inside_a_large_commit` and `tests/bugs/manual/large_commit_loses_primary_role.py`.

@@ -4,7 +4,6 @@ The primary and a replica restart on each other's IP addresses. DNS is correct 4
 compute must forward commits and SQL writes. --control: they restart on unused addresses.
 """
 
-# trigger: depends on timing
 import re
 import sys
 import time

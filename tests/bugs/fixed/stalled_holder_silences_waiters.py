@@ -5,7 +5,6 @@ connection, so the first waiter's heartbeats do not arrive, and a later waiter o
 With --control, the holder is on a third replica.
 """
 
-# trigger: depends on timing
 import os
 import subprocess
 import time

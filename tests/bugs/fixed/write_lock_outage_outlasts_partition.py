@@ -4,7 +4,6 @@ The replica passes them over one TCP connection, with no heartbeat and no timeou
 whose interval doubles. Commits that the same replica forwards with PRIMARY resume at once. With --control, the partition lasts 1 s.
 """
 
-# trigger: depends on timing
 import sqlite3
 import sys
 import tempfile

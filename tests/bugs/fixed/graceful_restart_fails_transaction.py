@@ -5,7 +5,6 @@ keeps its role. The manual says that transactions outlast a restart of the node,
 succeed. --control: another replica restarts.
 """
 
-# trigger: depends on timing
 import signal
 import sqlite3
 import time
