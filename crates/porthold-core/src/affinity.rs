@@ -40,7 +40,7 @@ pub fn has_cpu_quota() -> bool {
     // `available_parallelism` reads the calling thread's affinity, and a worker may be pinned.
     static HAS_CPU_QUOTA: LazyLock<bool> = LazyLock::new(|| {
         // A process that may start no thread is limited in other ways too.
-        let Ok(thread) = std::thread::Builder::new().spawn(detect_cpu_quota) else { return true };
+        let Ok(thread) = crate::spawn_thread("cpu-quota", detect_cpu_quota) else { return true };
         thread.join().unwrap_or(true)
     });
     *HAS_CPU_QUOTA

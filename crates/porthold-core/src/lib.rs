@@ -26,6 +26,7 @@ mod running_time;
 mod shard;
 mod snapshot_holds;
 mod source;
+mod threads;
 mod wall_clock;
 mod write_lock;
 
@@ -64,6 +65,10 @@ pub use running_time::{LsnAge, RetentionClock, RunningClock};
 pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
 pub use snapshot_holds::SnapshotHolds;
 pub use source::{Sink, Source};
+pub use threads::{
+    block_signals, build_runtime, run_with_signals_blocked, spawn_thread,
+    spawn_thread_with_retries, start_blocking_thread,
+};
 pub use wall_clock::WallClock;
 pub use write_lock::{
     AfterCommit, CommitTicket, HoldStart, LOCK_RESERVATION_TIMEOUT, LockGeneration, LockGrant,

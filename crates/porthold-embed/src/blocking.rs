@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use porthold_compute::{Compute, PageGuard, Position, ReadOptions, Slice, Snapshot, Transaction};
-use porthold_core::{Deadline, Error, Lsn, PageId, Result, compute_deadline};
+use porthold_core::{
+    Deadline, Error, Lsn, PageId, Result, block_signals, build_runtime, compute_deadline,
+    run_with_signals_blocked,
+};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::descriptor_marker::check_marker;
@@ -37,12 +40,11 @@ impl BackgroundRuntime {
         }
         let describe = |error| Error::Unavailable(format!("cannot start a runtime: {error}"));
         check_marker().map_err(describe)?;
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(worker_count)
-            .thread_name("porthold")
-            .enable_all()
-            .build()
-            .map_err(describe)?;
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(worker_count).thread_name("porthold").enable_all();
+        // A caller's thread can start a blocking thread later.
+        builder.on_thread_start(block_signals);
+        let runtime = run_with_signals_blocked(|| build_runtime(&mut builder)).map_err(describe)?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }

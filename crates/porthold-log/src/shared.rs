@@ -157,24 +157,31 @@ impl Shared {
         outcome
     }
 
-    /// Runs `body` on a thread that shutdown joins. An error or a panic fails the node.
+    /// Runs `body` on a thread that shutdown joins. An error or a panic fails the node. At a limit on
+    /// threads, it starts once the operating system allows it.
     pub fn spawn_thread(
         self: &Arc<Self>,
         name: &str,
         body: impl FnOnce(&Self, &Storage) -> Result<()> + Send + 'static,
     ) {
         let shared = self.clone();
-        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+        let run_thread = move || {
             porthold_core::unpin_thread();
             let run = std::panic::AssertUnwindSafe(|| body(&shared, shared.get_storage()?));
             let panicked = |_| Err(Error::Unavailable("a thread panicked".into()));
             if let Err(error) = std::panic::catch_unwind(run).unwrap_or_else(panicked) {
                 shared.fail(error);
             }
+        };
+        let (shared, name) = (self.clone(), name.to_owned());
+        let mut start = Box::pin(async move {
+            let start = porthold_core::spawn_thread_with_retries(&name, run_thread);
+            if let Some(thread) = shared.stop.run_until_cancelled(start).await {
+                shared.threads.lock().push(thread);
+            }
         });
-        match thread {
-            Ok(thread) => self.threads.lock().push(thread),
-            Err(error) => self.fail(Error::Unavailable(format!("cannot start {name}: {error}"))),
+        if futures::FutureExt::now_or_never(&mut start).is_none() {
+            tokio::spawn(start);
         }
     }
 

@@ -6,12 +6,19 @@
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
+use std::time::Duration;
 
-use porthold_core::{Error, Result, set_thread_cpus, unpin_thread};
+use porthold_core::{
+    Error, Result, set_thread_cpus, spawn_thread, start_blocking_thread, unpin_thread,
+};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::polling::run_polling;
+
+/// Well below the 10 s after which Tokio ends an idle blocking thread.
+const HOLD_INTERVAL: Duration = Duration::from_secs(2);
 
 thread_local! {
     static WORKER_INDEX: Cell<usize> = const { Cell::new(0) };
@@ -42,6 +49,18 @@ pub async fn run_blocking<T: Send + 'static>(
     result.map_err(|error| Error::Unavailable(error.to_string()))?
 }
 
+/// Keeps the blocking pool of `runtime` from becoming empty until `stop` is disconnected, so that
+/// `spawn_blocking` never panics at a limit on threads. Each renewal leaves another thread idle.
+///
+/// [`porthold_core::build_runtime`] would instead keep the hundreds of threads of a burst of disk reads.
+fn hold_blocking_thread(runtime: &Handle, stop: Receiver<()>) {
+    runtime.spawn_blocking(move || {
+        if stop.recv_timeout(HOLD_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            hold_blocking_thread(&Handle::current(), stop);
+        }
+    });
+}
+
 impl Workers {
     /// Starts `count` threads, at least one. Each is pinned to its entry of `cpus`, if it has one.
     ///
@@ -62,9 +81,16 @@ impl Workers {
                 .thread_name("blocking")
                 .on_thread_start(unpin_thread)
                 .build()?;
+            let runtime = start_blocking_thread(runtime)?;
+            let (hold_sender, hold_receiver) = channel();
+            hold_blocking_thread(runtime.handle(), hold_receiver);
             threads.runtimes.push(runtime.handle().clone());
             let stopped = stop.clone().cancelled_owned();
-            std::thread::Builder::new().name(format!("{name}/{index}")).spawn(move || {
+            // A refused thread drops its closure, and dropping a runtime panics in async code.
+            let (runtime_sender, runtime_receiver) = channel::<tokio::runtime::Runtime>();
+            let thread = spawn_thread(&format!("{name}/{index}"), move || {
+                let runtime = runtime_receiver.recv().expect("a thread that has started gets it");
+                let _hold_sender = hold_sender;
                 WORKER_INDEX.set(index);
                 if let Some(Err(error)) = cpu.map(|cpu| set_thread_cpus(&[cpu])) {
                     tracing::warn!(%error, cpu, "cannot pin a worker thread");
@@ -74,7 +100,11 @@ impl Workers {
                 }
                 runtime.block_on(stopped);
                 runtime.shutdown_background();
-            })?;
+            });
+            if let Err(refused) = runtime_sender.send(runtime) {
+                refused.0.shutdown_background();
+            }
+            thread?;
         }
         Ok(Self(Some(Arc::new(threads))))
     }

@@ -49,16 +49,17 @@ pub(crate) struct Follower {
 }
 
 impl Follower {
-    pub fn new(shared: Arc<Shared>, store: Arc<Store>) -> Self {
+    pub async fn start(shared: Arc<Shared>, store: Arc<Store>) -> Self {
         let (ingest_jobs, mut jobs) = mpsc::channel::<IngestJob>(1);
         let ingested_store = store.clone();
-        std::thread::spawn(move || {
+        let ingest_batches = move || {
             porthold_core::unpin_thread();
             while let Some((batch, limit_lsn, outcome)) = jobs.blocking_recv() {
                 let applied = run_in_time_slices(|| ingested_store.apply_batch(&batch, limit_lsn));
                 outcome.send(applied).ok();
             }
-        });
+        };
+        porthold_core::spawn_thread_with_retries("ingest", ingest_batches).await;
         Self {
             shared,
             store,

@@ -43,7 +43,8 @@ pub(crate) async fn supervise(shared: Arc<Shared>) -> Infallible {
             if store.detached_end.is_some() {
                 wait_for_verified_history(&store).await;
             }
-            let log_start_lsn = Follower::new(shared.clone(), store.clone()).follow_log().await?;
+            let follower = Follower::start(shared.clone(), store.clone()).await;
+            let log_start_lsn = follower.follow_log().await?;
             // A rebuild replaces the runs, and `TooOld` says nothing of their history.
             verify_history(&shared, &store).await.map(|_| log_start_lsn)
         };

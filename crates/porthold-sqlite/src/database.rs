@@ -18,6 +18,7 @@ use crate::ffi::{self, ForkGuard, ForkSafeMutex};
 use crate::options::{ConnectionOptions, Location, UriOptions};
 use crate::process_token::ProcessToken;
 use crate::store::{Backend, EmbeddedCompute, Store};
+use crate::threads::{run_outside_runtime, try_with_thread_locals};
 
 /// The VFS never sends a commit twice, so it has no use for the primary's table of ids.
 const REMEMBERED_COMMIT_IDS: usize = 1024;
@@ -157,7 +158,7 @@ impl Database {
                         options.uses_tls,
                         timeout,
                     )
-                })?
+                })??
             }
         };
         let mut store = open_store(name, cluster.clone(), options, ForkGuard::new()?)?;
@@ -208,7 +209,9 @@ impl Drop for Handle {
             let mut primary_count = self.store.primary_count.lock();
             *primary_count -= 1;
             if *primary_count == 0 {
-                self.store.block_on(self.store.compute().resign(Deadline::now() + timeout));
+                let resign = || self.store.compute().resign(Deadline::now() + timeout);
+                // Without a thread, the role ends with the process's connections.
+                let _ = try_with_thread_locals(|| self.store.block_on(resign()));
             }
         }
     }
@@ -234,7 +237,7 @@ fn get_store_slot(cluster: &ClusterHandle, deadline: Deadline) -> VfsResult<Arc<
         };
         drop(slots);
         let open_cluster = slot.cluster.lock().clone();
-        if run_outside_runtime(|| cluster.reaches_same_log_blocking(&open_cluster, deadline))? {
+        if run_outside_runtime(|| cluster.reaches_same_log_blocking(&open_cluster, deadline))?? {
             return Ok(slot);
         }
         compared_slots.push(slot);
@@ -279,7 +282,7 @@ fn open_store(
     }
     let process_token = ProcessToken::new(cluster.cluster().get_identity());
     let compute =
-        run_outside_runtime(|| BlockingCompute::start(timeout, cluster.open(OpenMode::Replica)))?;
+        run_outside_runtime(|| BlockingCompute::start(timeout, cluster.open(OpenMode::Replica)))??;
     let backend = Backend::Embedded(EmbeddedCompute { compute, _fork_guard: fork_guard });
     let store = Arc::new(Store::new(name, backend, process_token)?);
     *open_store = Arc::downgrade(&store);
@@ -360,10 +363,4 @@ fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> Vfs
     result?;
     *primary_count += 1;
     Ok(())
-}
-
-/// The caller's thread may belong to a Tokio runtime, in which no other runtime can start.
-pub(crate) fn run_outside_runtime<T: Send>(function: impl FnOnce() -> T + Send) -> T {
-    let result = std::thread::scope(|scope| scope.spawn(function).join());
-    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

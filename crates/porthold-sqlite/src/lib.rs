@@ -41,6 +41,7 @@ mod reader;
 mod session;
 mod snapshot_holder;
 mod store;
+mod threads;
 mod view;
 mod write_set;
 

@@ -62,9 +62,9 @@ impl SnapshotSlot {
                     state.slots.clear();
                 }
                 let store = self.store.clone();
-                let builder = std::thread::Builder::new().name("porthold-holder".into());
                 // Without a thread, a read lasts for `retention`, and the next slot tries again.
-                let thread = builder.spawn(move || run_holder(&store));
+                let thread =
+                    porthold_core::spawn_thread("porthold-holder", move || run_holder(&store));
                 state.thread_fork_count = fork_count.filter(|_| thread.is_ok());
             }
             if state.slots.len() == state.slots.capacity() {

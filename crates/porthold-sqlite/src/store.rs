@@ -9,7 +9,6 @@ use porthold_core::{Deadline, Error, Lsn, PageId, Result};
 use porthold_embed::{BlockingCompute, Compute, Position, ReadOptions, Snapshot};
 
 use crate::attached::AttachedNode;
-use crate::database::run_outside_runtime;
 use crate::error::{VfsError, VfsResult};
 use crate::ffi::ForkGuard;
 use crate::ffi::SharedQueue;
@@ -20,6 +19,7 @@ use crate::layout::{
 use crate::process_token::ProcessToken;
 use crate::reader::StoreReader;
 use crate::snapshot_holder::SnapshotHolder;
+use crate::threads::{run_with_thread_locals, try_with_thread_locals};
 use crate::view::View;
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(10);
@@ -198,17 +198,8 @@ impl Drop for EmbeddedCompute {
     fn drop(&mut self) {
         // The last handle may be dropped by a task of the runtime, which must not block.
         if tokio::runtime::Handle::try_current().is_err() {
-            run_with_thread_locals(|| self.compute.shut_down());
+            let _ = try_with_thread_locals(|| self.compute.shut_down());
         }
-    }
-}
-
-/// Runs `function` on a new thread if this one's Tokio context is destroyed, as it is in an exit
-/// handler and in a `pthread_key_create` destructor.
-pub(crate) fn run_with_thread_locals<T: Send>(function: impl FnOnce() -> T + Send) -> T {
-    match tokio::runtime::Handle::try_current() {
-        Err(error) if error.is_thread_local_destroyed() => run_outside_runtime(function),
-        _ => function(),
     }
 }
 

@@ -63,16 +63,13 @@ impl SsdTier {
             unpin_thread();
             let run =
                 async { tasks.run(DirectFile::wait_until_open(&path, file_bytes).await).await };
-            match tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .thread_name("ssd-write")
-                .build()
-            {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            match porthold_core::build_runtime(builder.enable_all().thread_name("ssd-write")) {
                 Ok(runtime) => _ = runtime.block_on(stop_token.run_until_cancelled(run)),
                 Err(error) => tracing::warn!(%error, "the SSD tier cannot start"),
             }
         };
-        std::thread::Builder::new().name("ssd".into()).spawn(run_thread).map_err(|error| {
+        porthold_core::spawn_thread("ssd", run_thread).map_err(|error| {
             Error::Unavailable(format!("cannot start the thread of the SSD tier: {error}"))
         })?;
         Ok(tier)

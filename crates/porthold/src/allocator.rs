@@ -16,7 +16,7 @@ const PURGE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns freed memory to the kernel on a thread of its own. By default, whichever thread happens
 /// to allocate does it, which stalls a worker for up to 20 ms. Call it before starting any thread.
-pub fn start_purge_thread() {
+pub fn start_purge_thread() -> std::io::Result<()> {
     // SAFETY: the option exists, and no other thread reads it yet.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, PURGE_DELAY_MS) };
     let purge = || {
@@ -28,7 +28,7 @@ pub fn start_purge_thread() {
             unsafe { mi_collect(true) };
         }
     };
-    std::thread::Builder::new().name("purge".into()).spawn(purge).expect("cannot start a thread");
+    porthold_core::spawn_thread("purge", purge).map(drop)
 }
 
 #[cfg(test)]

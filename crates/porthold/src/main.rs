@@ -108,7 +108,9 @@ enum Command {
 fn main() -> ExitCode {
     let command = Command::parse();
     process::configure_process();
-    allocator::start_purge_thread();
+    if let Err(error) = allocator::start_purge_thread() {
+        return process::report_error(anyhow::anyhow!("cannot start a thread: {error}"));
+    }
     let result = match command {
         Command::Up(arguments) => run_async(up::run_up(arguments)),
         Command::Down(directory) => run_async(manage::run_down(directory)),

@@ -59,11 +59,9 @@ pub fn count_cpus() -> usize {
 
 /// Runs `command` on the calling thread, inside a small runtime.
 pub fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(count_cpus().min(MAX_COMMAND_THREADS))
-        .enable_all()
-        .build()?
-        .block_on(command)
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(count_cpus().min(MAX_COMMAND_THREADS)).enable_all();
+    porthold_core::build_runtime(&mut builder)?.block_on(command)
 }
 
 /// Installs handlers for `SIGINT` and `SIGTERM`, and returns a future that resolves on either.

@@ -62,7 +62,7 @@ impl SequentialPrefaulter {
     ) {
         let targets = self.targets.take().unwrap_or_else(|| {
             let (sender, targets) = channel();
-            _ = std::thread::Builder::new().name("prefault".into()).spawn(move || {
+            _ = porthold_core::spawn_thread("prefault", move || {
                 porthold_core::unpin_thread();
                 let mut offset = 0;
                 for target in targets {

@@ -33,8 +33,9 @@ impl LivenessGuard {
         let (result_sender, result_receiver) = channel();
         let (stop_sender, stop_receiver) = channel();
         let thread_table = table.clone();
-        let builder = std::thread::Builder::new().name("liveness".into());
-        builder.spawn(move || hold_futex(&thread_table.control, &result_sender, &stop_receiver))?;
+        porthold_core::spawn_thread("liveness", move || {
+            hold_futex(&thread_table.control, &result_sender, &stop_receiver)
+        })?;
         result_receiver.recv().map_err(io::Error::other)??;
         Ok(Self { table, _stop_sender: stop_sender })
     }

@@ -106,8 +106,8 @@ impl Prefaulter {
         for _ in 0..THREAD_COUNT {
             let table = Arc::downgrade(table);
             let progress = Arc::downgrade(&self.progress);
-            let builder = std::thread::Builder::new().name("prefault".into());
-            let handle = builder.spawn(move || commit_memory(&table, &progress));
+            let handle =
+                porthold_core::spawn_thread("prefault", move || commit_memory(&table, &progress));
             self.threads.extend(handle.map(|handle| handle.thread().clone()));
         }
     }

@@ -84,7 +84,9 @@ impl Connection {
         self.join_thread();
         let shared = self.shared.clone();
         let builder = thread::Builder::new().name("porthold-lock".into());
-        let thread = builder.stack_size(THREAD_STACK_BYTES).spawn(move || shared.send_heartbeats());
+        let thread = porthold_core::run_with_signals_blocked(|| {
+            builder.stack_size(THREAD_STACK_BYTES).spawn(move || shared.send_heartbeats())
+        });
         self.thread = Some(thread.map_err(describe_loss)?);
         Ok(())
     }

@@ -6,11 +6,11 @@
 use std::io;
 use std::sync::Arc;
 
-use porthold_core::{Error, Result, unpin_thread};
+use porthold_core::{Error, Result, build_runtime, unpin_thread};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 
-/// Runs blocking work in order of arrival, on threads that start when they are needed.
+/// Runs blocking work in order of arrival, on one thread and others that start when they are needed.
 #[derive(Debug)]
 pub struct ThreadPool {
     /// Only its blocking pool is used. `None` once it is dropped.
@@ -25,11 +25,9 @@ impl ThreadPool {
     ///
     /// If the runtime cannot be created.
     pub fn new(name: &str, thread_count: usize) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread()
-            .max_blocking_threads(thread_count)
-            .thread_name(name)
-            .on_thread_start(unpin_thread)
-            .build()?;
+        let mut builder = Builder::new_current_thread();
+        builder.max_blocking_threads(thread_count).thread_name(name).on_thread_start(unpin_thread);
+        let runtime = build_runtime(&mut builder)?;
         Ok(Self { runtime: Some(runtime), permits: Arc::new(Semaphore::new(thread_count)) })
     }
 

@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, oneshot};
 use self::job::{Job, Replies, TypedWork};
 use self::writer::{Message, Writer};
 use crate::ffi::{self, ForkGuard, QueueConnection};
-use crate::store::run_with_thread_locals;
+use crate::threads::run_with_thread_locals;
 use crate::{Database, Result};
 
 /// The most transactions between submission and reply. Further callers wait.
@@ -232,7 +232,7 @@ impl Drop for WriterQueue {
 }
 
 fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
-    let thread = std::thread::Builder::new().name(name.into()).spawn(|| {
+    let thread = porthold_core::spawn_thread(name, || {
         IS_QUEUE_CONTEXT.set(true);
         run();
     });

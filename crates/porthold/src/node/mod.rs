@@ -21,6 +21,7 @@ use porthold_net::{Credentials, DescriptorBudget, RELOAD_INTERVAL, Transport, Wo
 use porthold_protocol::NodeState;
 use porthold_server::{Node, NodeContext};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::admin_server::AdminServer;
@@ -73,22 +74,11 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         tracing::warn!("ignoring the injection table, which requires --allow-faults");
     }
     let workers = resources::start_workers(&cluster, &node)?;
-    let runtime = create_main_runtime()?;
+    let runtime = porthold_core::build_runtime(Builder::new_current_thread().enable_all())?;
     let result = runtime.block_on(serve_node(&arguments, Arc::new(cluster), node, workers));
     // Blocked threads must not delay the exit.
     runtime.shutdown_background();
     result
-}
-
-/// Creates a runtime that always has a thread for blocking work. At a limit on threads, Tokio queues
-/// such work only if it has one, and otherwise panics.
-fn create_main_runtime() -> Result<tokio::runtime::Runtime> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .thread_keep_alive(std::time::Duration::MAX)
-        .build()?;
-    runtime.spawn_blocking(|| ());
-    Ok(runtime)
 }
 
 async fn serve_node(
