@@ -8,8 +8,10 @@
 // - A reader or a commit may be used by one thread at a time. After fork, both processes may go on
 //   using a reader. The child has none of the parent's requests. Before its first call, it may close
 //   every inherited descriptor.
-// - The library starts no thread, raises no signal and prints nothing. Attaching installs a handler of
-//   SIGBUS, which passes any fault outside the cache to the previous handler.
+// - The library raises no signal and prints nothing, and no function is a cancellation point. It starts
+//   a thread only if the node has another /dev/shm, to free the cache of a container that has ended.
+// - Attaching installs a handler of SIGBUS, which passes any fault outside the cache to the previous
+//   handler. A thread that uses a reader gets SIGBUS unblocked.
 
 #ifndef PORTHOLD_H
 #define PORTHOLD_H
@@ -129,7 +131,7 @@ porthold_status porthold_clone_reader(porthold_reader *reader,
 // Frees `reader`, which may be NULL, and its requests. Its pins stay until they expire.
 void porthold_detach(porthold_reader *reader);
 
-// Sets the time limit of each later request.
+// Sets the time limit of each later request. As in `porthold_options`, 0 means the default.
 porthold_status porthold_set_timeout(porthold_reader *reader, uint32_t timeout_ms);
 
 // Gets the number of pages in the database.

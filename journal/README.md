@@ -79,6 +79,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [load-balancers](design/load-balancers.md): A former primary closes a pool's connections, and no unused ring is created.
 - [python-wheel](design/python-wheel.md): How the wheel is built and loaded, and how Django carries session tokens.
 - [python-transactions-and-sessions](design/python-transactions-and-sessions.md): One guard for every call of a connection, and a cookie for each token.
+- [threads-and-hosts](design/threads-and-hosts.md): How the libraries share threads, signals and memory with their host process.
 - [attached-readers](design/attached-readers.md): How a process that reads a node's cache asks that node for the rest.
 - [write-lock](design/write-lock.md): A lock in the primary that passes on before a commit is durable, and what a hand-over costs.
 - [attached-memory](design/attached-memory.md): What such a process maps, and how it survives the node's restart.

@@ -6,8 +6,8 @@ Tested at e64f3b0e: the change of 6efaaeb6, and then with the fixes below.
 
 - **Fixed:** a heap overflow when a virtual table's `xBegin` takes the write lock after four other tables, and lost rows on a SQLite without virtual tables.
   [The bug's entry](../bugs/sqlite/busy-attached-file-defers-commit.md) has both.
-- **Open:** with `autocommit_returning=1`, a busy write to a temporary table makes the next transaction's first write fail (`busy_temporary_write_refuses_transaction`).
-- **Open:** the array that the observer replaces is leaked. The fix of the overflow extends that from 5 and 10 earlier virtual tables to 4 and 9.
+- **Fixed later:** with `autocommit_returning=1`, a busy write to a temporary table makes the next transaction's first write fail (`busy_temporary_write_refuses_transaction`).
+- **Fixed later:** the array that the observer replaces is leaked. The fix of the overflow extends that from 5 and 10 earlier virtual tables to 4 and 9.
 
 ## What held
 

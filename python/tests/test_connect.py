@@ -48,6 +48,15 @@ class ConnectTest(unittest.TestCase):
         self.connection = self.connect(isolation_level=None)
         self.connection.executescript(SCHEMA)
 
+    def test_blank_statement_repeats_no_earlier_error(self):
+        cursor = self.connection.cursor()
+        for sql in ["", "", "; -- comment", "; -- comment"]:
+            with self.assertRaises(sqlite3.IntegrityError):
+                cursor.execute("UPDATE accounts SET balance = -1")
+            self.assertEqual(cursor.execute(sql).fetchall(), [])
+        with self.assertRaisesRegex(sqlite3.OperationalError, "syntax error"):
+            cursor.execute("(")
+
     def connect(self, **options):
         options = {"timeout": TIMEOUT_SECONDS, **options}
         connection = porthold.connect(NAME, self.cluster.directory, **options)

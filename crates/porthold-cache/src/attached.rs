@@ -4,9 +4,11 @@
 //! takes no lock and holds no pin, so the owner never waits for it and keeps no state for it. Before and
 //! after each copy it checks that the owner is alive, since anything may then happen to the frames.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
@@ -15,10 +17,14 @@ use porthold_core::{LogPosition, Lsn, PageId};
 use crate::boot_clock::{is_before_expiry, measure_clock_origin, read_boot_clock};
 use crate::cache::Cache;
 use crate::frames::state::UNREAD;
-use crate::frames::{ControlBlock, FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder};
-use crate::memory::FaultGuard;
+use crate::frames::{
+    ControlBlock, FrameHeader, FrameId, FrameReader, FrameTable, UsageRecorder, UsedExtent,
+};
+use crate::memory::{FaultGuard, prepare_first_read, prepare_for_faults};
 use crate::pool::map_reader_files;
 use crate::read_options::Slice;
+
+const OWNER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Cache {
     /// Returns the descriptors for [`AttachedCache::map`], or none unless the cache
@@ -58,13 +64,19 @@ impl Cache {
     }
 }
 
-/// Another process's cache. No method makes a system call, waits or panics, whatever that process does
-/// meanwhile. A forked child may use its parent's, and clones share one mapping.
+/// Another process's cache. No read waits or panics, whatever that process does meanwhile, and only a
+/// thread's first makes a system call.
+///
+/// A forked child may use its parent's, and clones share one mapping.
 #[derive(Clone)]
 pub struct AttachedCache {
     /// Declared before `table`, which must outlive it.
     fault_guard: Arc<FaultGuard>,
     table: Arc<FrameTable>,
+    /// What `table` maps, if the owner shares its frames.
+    extent: Option<UsedExtent>,
+    /// The process in which the thread of [`Self::release_after_owner_exit`] runs, or 0.
+    watching_process_id: Arc<AtomicU32>,
 }
 
 /// Records reads as hints, since the frames' headers are read-only.
@@ -91,14 +103,15 @@ fn has_owner_exited(control: &ControlBlock) -> bool {
 }
 
 impl AttachedCache {
-    /// Maps the result of [`Cache::share_descriptors`]. The first call installs a handler of `SIGBUS`, which
-    /// passes any signal that is not of such a mapping to the previous one.
+    /// Maps the result of [`Cache::share_descriptors`]. It calls [`Self::prepare_for_faults`].
     ///
     /// # Errors
     ///
     /// If the cache is of a build with another layout, or the address space is exhausted.
     pub fn map(descriptors: Vec<OwnedFd>) -> io::Result<Self> {
-        Ok(Self::from_table(Arc::new(map_reader_files(descriptors)?)))
+        let files = Vec::from_iter(descriptors.into_iter().map(File::from));
+        let (table, extent) = map_reader_files(&files)?;
+        Ok(Self { extent, ..Self::from_table(Arc::new(table)) })
     }
 
     #[allow(unsafe_code)]
@@ -106,13 +119,47 @@ impl AttachedCache {
         // The headers become zeros first, so a copy of a zeroed image fails its sequence check.
         // SAFETY: each clone drops the guard before the table, whose frames it only copies.
         let fault_guard = Arc::new(unsafe { FaultGuard::new([&table.headers, &table.images]) });
-        Self { fault_guard, table }
+        Self { fault_guard, table, extent: None, watching_process_id: Arc::default() }
     }
 
-    /// Returns whether the kernel has refused a read of the cache's file, as it does for a freed frame
-    /// while the file system is full. Every read then misses, until the caller maps the cache again.
-    pub fn has_faulted(&self) -> bool {
+    /// Unblocks `SIGBUS` on the calling thread, and installs a handler unless that is the present one. The
+    /// handler turns a fault in a cache into a miss, and passes any other signal to the previous action.
+    ///
+    /// Each thread's first read calls it. Call it again wherever two system calls cost little, since the
+    /// application may undo either step.
+    pub fn prepare_for_faults() {
+        prepare_for_faults();
+    }
+
+    /// Starts a thread that unmaps the frames once their owner has exited, unless this process has one.
+    /// Without it, an idle reader keeps a file allocated that no later owner can reach.
+    ///
+    /// # Errors
+    ///
+    /// The operating system's error if it refuses a thread.
+    pub fn release_after_owner_exit(&self) -> io::Result<()> {
+        let process_id = std::process::id();
+        if self.watching_process_id.swap(process_id, Relaxed) == process_id {
+            return Ok(());
+        }
+        let (fault_guard, table) = (Arc::downgrade(&self.fault_guard), Arc::downgrade(&self.table));
+        let watch_owner = move || loop {
+            std::thread::sleep(OWNER_POLL_INTERVAL);
+            let Some(table) = table.upgrade() else { return };
+            let Some(fault_guard) = fault_guard.upgrade() else { return };
+            if has_owner_exited(&table.control) {
+                return fault_guard.release_regions();
+            }
+        };
+        let thread = porthold_core::spawn_thread("porthold-watch", watch_owner);
+        thread.map(drop).inspect_err(|_| self.watching_process_id.store(0, Relaxed))
+    }
+
+    /// Returns whether reads may miss until the caller maps the cache again. That follows a change of its
+    /// capacity, and a read that the kernel has refused, as of a freed frame while the file system is full.
+    pub fn is_mapping_outdated(&self) -> bool {
         self.fault_guard.has_faulted()
+            || self.extent.is_some_and(|extent| extent != self.table.control.get_used_extent())
     }
 
     /// Returns whether both map one cache.
@@ -208,6 +255,7 @@ impl AttachedCache {
         if !is_inside_page || !self.is_readable(lsn) || self.has_owner_exited() {
             return None;
         }
+        prepare_first_read();
         let record_lsn = FrameReader::new(table, HintRecorder::<IGNORED_FLAGS>)
             .read(page, lsn, offset, output)?;
         // The owner samples the misses itself.
@@ -229,12 +277,14 @@ impl AttachedCache {
     #[inline(always)]
     pub fn prefetch_slices(&self, slices: impl Iterator<Item = Slice> + Clone) {
         if !self.has_owner_exited() {
+            prepare_first_read();
             self.table.prefetch_slices(slices);
         }
     }
 
     /// Returns whether the newest version of `page` is probably cached. It does not count as a read.
     pub fn contains_page(&self, page: PageId) -> bool {
+        prepare_first_read();
         !self.has_owner_exited() && self.table.has_current_frame(page)
     }
 }

@@ -66,7 +66,7 @@ pub use shard::{Shard, ShardBatch, ShardEntry, locate_shard};
 pub use snapshot_holds::SnapshotHolds;
 pub use source::{Sink, Source};
 pub use threads::{
-    block_signals, build_runtime, run_with_signals_blocked, spawn_thread,
+    CancellationGuard, block_signals, build_runtime, run_with_signals_blocked, spawn_thread,
     spawn_thread_with_retries, start_blocking_thread,
 };
 pub use wall_clock::WallClock;

@@ -1,4 +1,4 @@
-//! Starts threads and runtimes that take none of the process's signals, and survive a limit on threads.
+//! Keeps signals, `pthread_cancel` and a limit on threads from ending the process.
 //! See `journal/design/threads-and-hosts.md`.
 #![allow(unsafe_code)]
 
@@ -17,6 +17,40 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The kernel ends the process if a thread has blocked the signal of its own fault.
 const FAULT_SIGNALS: [libc::c_int; 6] =
     [libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGSEGV, libc::SIGSYS, libc::SIGTRAP];
+
+const PTHREAD_CANCEL_DISABLE: libc::c_int = 1;
+
+unsafe extern "C" {
+    fn pthread_setcancelstate(state: libc::c_int, previous_state: *mut libc::c_int) -> libc::c_int;
+}
+
+/// While it lives, a `pthread_cancel` of the calling thread stays pending. The C library cancels a thread by
+/// unwinding its stack, which aborts the process at a Rust frame.
+#[must_use]
+pub struct CancellationGuard {
+    previous_state: libc::c_int,
+    _is_not_send: std::marker::PhantomData<*const ()>,
+}
+
+impl CancellationGuard {
+    /// Disables cancellation. It makes no system call.
+    #[inline]
+    #[expect(clippy::new_without_default, reason = "it has an effect")]
+    pub fn new() -> Self {
+        let mut previous_state = 0;
+        // SAFETY: the state is valid, and the output is writable.
+        unsafe { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &mut previous_state) };
+        Self { previous_state, _is_not_send: std::marker::PhantomData }
+    }
+}
+
+impl Drop for CancellationGuard {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: as above. With deferred cancellation, the call is no cancellation point.
+        unsafe { pthread_setcancelstate(self.previous_state, &mut 0) };
+    }
+}
 
 /// Blocks every signal but [`FAULT_SIGNALS`] on the calling thread.
 pub fn block_signals() {

@@ -4,10 +4,11 @@ use std::ffi::{OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use porthold_core::CancellationGuard;
 use porthold_local::{AttachOptions, Lsn, Result, Session};
 
 use crate::arguments::{borrow_string, borrow_text, require_pointer};
-use crate::status::{Status, report_bug, run_guarded, silence_panics};
+use crate::status::{Status, report_bug, run_catching_panics, run_guarded, silence_panics};
 
 /// One thread's attachment to a node's cache. It reconnects by itself after the node restarts.
 pub struct Reader {
@@ -46,11 +47,22 @@ pub(crate) fn run_on_reader(
     reader: Option<&mut Reader>,
     body: impl FnOnce(&mut Reader) -> Result<()>,
 ) -> Status {
+    let _cancellation = CancellationGuard::new();
+    run_read_on_reader(reader, body)
+}
+
+/// As [`run_on_reader`], without the cost of disabling cancellation in a hit. Starting and finishing a
+/// request disable it.
+#[inline]
+pub(crate) fn run_read_on_reader(
+    reader: Option<&mut Reader>,
+    body: impl FnOnce(&mut Reader) -> Result<()>,
+) -> Status {
     let Some(reader) = reader else { return run_guarded(|| require_pointer(None, "reader")) };
     if reader.has_panicked {
         return report_bug("an earlier call on this reader failed; detach it");
     }
-    let status = run_guarded(|| body(reader));
+    let status = run_catching_panics(|| body(reader));
     if status == Status::PortholdInternal {
         reader.has_panicked = true;
     }
@@ -83,6 +95,10 @@ pub struct Statistics {
     pub attach_count: u64,
 }
 
+fn convert_timeout(timeout_ms: u32, default: Duration) -> Duration {
+    if timeout_ms == 0 { default } else { Duration::from_millis(timeout_ms.into()) }
+}
+
 /// # Safety
 ///
 /// `options.token` is null or a valid string.
@@ -93,12 +109,8 @@ unsafe fn convert_options(options: Option<&Options>) -> Result<AttachOptions> {
         // SAFETY: by the caller's contract.
         converted.token = Some(unsafe { borrow_text(options.token, "token") }?.into());
     }
-    if options.timeout_ms > 0 {
-        converted.timeout = Duration::from_millis(options.timeout_ms.into());
-    }
-    if options.attach_timeout_ms > 0 {
-        converted.attach_timeout = Duration::from_millis(options.attach_timeout_ms.into());
-    }
+    converted.timeout = convert_timeout(options.timeout_ms, converted.timeout);
+    converted.attach_timeout = convert_timeout(options.attach_timeout_ms, converted.attach_timeout);
     Ok(converted)
 }
 
@@ -152,11 +164,11 @@ pub extern "C" fn porthold_detach(reader: Option<Box<Reader>>) {
     });
 }
 
-/// Sets the time limit of each later request.
+/// Sets the time limit of each later request. As in `porthold_options`, 0 means the default.
 #[unsafe(no_mangle)]
 pub extern "C" fn porthold_set_timeout(reader: Option<&mut Reader>, timeout_ms: u32) -> Status {
     run_on_reader(reader, |reader| {
-        reader.inner.set_timeout(Duration::from_millis(timeout_ms.into()));
+        reader.inner.set_timeout(convert_timeout(timeout_ms, AttachOptions::default().timeout));
         Ok(())
     })
 }

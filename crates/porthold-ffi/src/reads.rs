@@ -6,7 +6,7 @@ use std::time::Duration;
 use porthold_local::{Error, Lsn, PAGE_SIZE, PageId, Position, RequestId, Result, Snapshot};
 
 use crate::arguments::{borrow_array, borrow_output, require_pointer};
-use crate::attachment::{Reader, run_on_reader};
+use crate::attachment::{Reader, run_on_reader, run_read_on_reader};
 use crate::status::Status;
 
 /// The size of a page, in bytes.
@@ -61,7 +61,7 @@ pub extern "C" fn porthold_take_snapshot(
     lsn: u64,
     snapshot: Option<&mut u64>,
 ) -> Status {
-    run_on_reader(reader, |reader| {
+    run_read_on_reader(reader, |reader| {
         let snapshot = require_pointer(snapshot, "snapshot")?;
         let position = convert_position(position, lsn)?;
         let result = reader.run_in_session(session, |it, session| it.snapshot(session, position));
@@ -82,7 +82,7 @@ pub unsafe extern "C" fn porthold_read_page(
     length: usize,
     page_lsn: Option<&mut u64>,
 ) -> Status {
-    run_on_reader(reader, |reader| {
+    run_read_on_reader(reader, |reader| {
         // SAFETY: by the header's contract.
         let output = unsafe { borrow_output(output.cast(), length, "output") }?;
         let snapshot = Snapshot::from_lsn(Lsn(snapshot));
@@ -153,7 +153,7 @@ pub unsafe extern "C" fn porthold_read_batch(
     output_length: usize,
     page_lsns: *mut u64,
 ) -> Status {
-    run_on_reader(reader, |reader| {
+    run_read_on_reader(reader, |reader| {
         // SAFETY: by the header's contract.
         unsafe { load_slices(reader, slices, slice_count) }?;
         // SAFETY: by the header's contract.
@@ -259,7 +259,7 @@ pub unsafe extern "C" fn porthold_start_read(
     page_lsns: *mut u64,
     request: Option<&mut u64>,
 ) -> Status {
-    run_on_reader(reader, |reader| {
+    run_read_on_reader(reader, |reader| {
         let request = require_pointer(request, "request")?;
         // SAFETY: by the header's contract.
         unsafe { load_slices(reader, slices, slice_count) }?;

@@ -6,6 +6,7 @@ use std::ffi::{CString, c_char};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
 
+use porthold_core::CancellationGuard;
 use porthold_local::{Error, Result};
 
 /// The outcome of a call. Each error's message starts with its kind in the client protocol.
@@ -64,6 +65,13 @@ pub extern "C" fn porthold_get_conflict_index() -> usize {
 /// Runs the body of an exported function.
 #[inline]
 pub fn run_guarded(body: impl FnOnce() -> Result<()>) -> Status {
+    let _cancellation = CancellationGuard::new();
+    run_catching_panics(body)
+}
+
+/// As [`run_guarded`], for a `body` that reaches no cancellation point with cancellation enabled.
+#[inline]
+pub fn run_catching_panics(body: impl FnOnce() -> Result<()>) -> Status {
     let run_body = || body().map_or_else(report_error, |()| Status::PortholdOk);
     catch_unwind(AssertUnwindSafe(run_body)).unwrap_or_else(report_panic)
 }

@@ -28,7 +28,8 @@ use crate::{AttachOptions, ReadMode, ReaderStatistics, RequestId};
 /// [`Self::poll_completion`] reports each started request once it has completed. Its `finish_` method
 /// then returns the result and frees it. Called earlier, that method blocks.
 ///
-/// A reader starts no thread, raises no signal and needs no async runtime. It reconnects by itself, so a
+/// A reader raises no signal and needs no async runtime. It starts a thread only if the node has another
+/// `/dev/shm`, to free a dead container's cache. It reconnects by itself, so a
 /// request outlasts a restart of the node if its timeout does. After [`Error::Diverged`], every call
 /// fails: the node has another history, so discard what was read and attach again.
 ///
@@ -90,7 +91,8 @@ impl Reader {
         self.channel.target.page_count
     }
 
-    /// Returns whether the reader maps the cache of a running node. Otherwise its next request maps one.
+    /// Returns whether the reader has a current mapping of a running node's cache. Otherwise its next
+    /// request maps one.
     pub fn has_live_cache(&self) -> bool {
         self.channel.view.has_live_cache()
     }

@@ -15,6 +15,15 @@ const PIPELINE_WIDTH: usize = 16;
 const MAX_POSITION_ATTEMPTS: usize = 1000;
 /// Hits are reported to the node at least this many at a time, or when the reader closes.
 const HIT_REPORT_COUNT: u64 = 256;
+/// Among the descriptors of a handshake.
+const FRAMES_INDEX: usize = 2;
+
+/// Returns whether `file` is outside this process's `/dev/shm`. The node's next process may then get a new
+/// one, as a container does, and can neither reuse nor free `file`.
+fn is_outside_own_mount(file: &OwnedFd) -> bool {
+    let own_device = rustix::fs::stat("/dev/shm").map(|status| status.st_dev);
+    rustix::fs::fstat(file).map(|status| status.st_dev) != own_device
+}
 
 #[derive(Clone, Default)]
 pub(crate) struct View {
@@ -49,21 +58,26 @@ impl Drop for View {
 impl View {
     /// Maps the cache of a node whose history contains [`Self::position`].
     pub fn attach_cache(&mut self, descriptors: Vec<OwnedFd>) -> Result<()> {
+        let is_in_other_container = descriptors.get(FRAMES_INDEX).is_some_and(is_outside_own_mount);
         let cache = AttachedCache::map(descriptors)
             .map_err(|error| Error::Invalid(format!("cannot map the node's cache: {error}")))?;
         self.revocation_count = cache.count_revocations();
         // The old mapping has its page tables, and clones share it.
         let is_same = self.cache.as_ref().is_some_and(|old_cache| old_cache.is_same_cache(&cache));
-        if !is_same || self.has_faulted() {
+        if !is_same || self.is_mapping_outdated() {
             self.cache = Some(cache);
             self.published_lsn = Lsn(0);
+        }
+        if let Some(cache) = self.cache.as_ref().filter(|_| is_in_other_container) {
+            // Without a thread, the next handshake replaces the mapping.
+            let _ = cache.release_after_owner_exit();
         }
         Ok(())
     }
 
-    /// Returns whether every read misses until the next handshake.
-    pub fn has_faulted(&self) -> bool {
-        self.cache.as_ref().is_some_and(AttachedCache::has_faulted)
+    /// Returns whether reads may miss until the next handshake.
+    pub fn is_mapping_outdated(&self) -> bool {
+        self.cache.as_ref().is_some_and(AttachedCache::is_mapping_outdated)
     }
 
     /// Returns whether the node has revoked a token since the last handshake, which may be this reader's.
@@ -78,6 +92,8 @@ impl View {
 
     pub fn has_live_cache(&self) -> bool {
         self.cache.as_ref().is_some_and(|cache| !cache.has_owner_exited())
+            && !self.is_mapping_outdated()
+            && !self.may_be_revoked()
     }
 
     pub fn position(&self) -> LogPosition {
@@ -105,13 +121,13 @@ impl View {
         self.published_lsn
     }
 
-    /// Returns the cache, if it has published `lsn`.
+    /// Returns the cache, if it has published `lsn` and this reader may still use it.
     #[inline(always)]
     fn find_cache(&mut self, lsn: Lsn) -> Option<&AttachedCache> {
         if lsn > self.published_lsn && !self.observe_lsn(lsn) {
             return None;
         }
-        self.cache.as_ref()
+        self.cache.as_ref().filter(|cache| cache.count_revocations() == self.revocation_count)
     }
 
     /// Returns whether the visible LSN has reached `lsn`.
@@ -124,9 +140,6 @@ impl View {
     /// Returns the LSN of `position` for a session with `token`, unless only the node can choose it.
     #[inline]
     pub fn choose_lsn(&mut self, position: Position, token: Lsn) -> Option<Lsn> {
-        if self.may_be_revoked() {
-            return None;
-        }
         let (lsn, min_lsn) = match position {
             Position::Latest => return None,
             Position::Min(min_lsn) => {

@@ -351,6 +351,11 @@ fn acquire_primary_role(store: &Store, mode: OpenMode, timeout: Duration) -> Vfs
     if let Err(Error::ReadOnly { .. }) = result {
         let status = compute.get_status().log;
         let writer = status.writer.map(|writer| writer.name).unwrap_or_default();
+        if mode == OpenMode::TakeOver {
+            return Err(VfsError::Refused(format!(
+                "another compute ({writer}) became the primary during this takeover"
+            )));
+        }
         let state = if status.is_writer_silent { ", which is not responding" } else { "" };
         return Err(VfsError::Refused(format!(
             "the database already has a primary ({writer}{state}); add takeover=1 to replace it"

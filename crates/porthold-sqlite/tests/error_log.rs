@@ -77,7 +77,6 @@ fn cold_write_to_a_new_table_logs_no_error() {
 }
 
 #[test]
-#[should_panic(expected = "no such table: changed_ids")]
 fn cold_write_that_reads_a_temporary_table_logs_no_error() {
     let connection = start_cold_primary().connect();
     connection.execute_batch("CREATE TEMP TABLE changed_ids AS SELECT 900 AS id").unwrap();

@@ -10,7 +10,6 @@ use rusqlite::ffi::*;
 use crate::fixture::*;
 
 #[test]
-#[should_panic(expected = "table_count=3 leaks memory")]
 fn transaction_that_first_writes_temporary_virtual_tables_leaks_nothing() {
     // SAFETY: SQLite is not initialized yet.
     unsafe {

@@ -4,7 +4,7 @@ A developer found it when `tests/bugs/fixed/thread_limit_aborts_replica.py` fail
 
 **Cause.** If Tokio cannot start a thread for blocking work, it queues the work when its pool has a thread, and otherwise panics. An idle thread leaves the pool after 10 s, so the script's result depended on timing.
 
-**Fix.** A node's main runtime starts one such thread at once, and never ends an idle one. The workers' runtimes are unchanged, so blocking work that starts on a worker can still abort a node at that limit.
+**Fix.** A node's main runtime starts one such thread at once, and never ends an idle one. The other runtimes [followed](thread-limit-aborts-node.md).
 
 **Test.** The same script, which then passed six runs of six.
 

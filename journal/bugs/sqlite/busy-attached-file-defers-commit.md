@@ -12,7 +12,7 @@
   with `autocommit_returning=1`, and after a busy write to a temporary table, whose statement savepoint covers every database. 36 of the script's 48 cases lost rows on SQLite 3.40.
   SQLite reports each statement savepoint to the transaction's virtual tables, and an application cannot replace those. So the write lock adds one (`savepoint_observer.rs`), which requests the end event.
   That event resets a busy write whether or not the file is locked. An untraced one that precedes the lock is still unobserved, so the lock is refused until it is reset.
-- **Cost:** The library builds SQLite's private `VTable`, whose first fields a probe checks. It assumes that the array of tables grows by five, and leaks one that has fewer than three free elements.
+- **Cost:** The library builds SQLite's private `VTable`, whose first fields a probe checks. It assumes that the array of tables grows by five, and [replaces](observer-leaks-table-array.md) one that has fewer than three free elements.
 - **Found in [review](../../leads/tester-savepoint-observer.md):** SQLite reserves an element, calls a table's `xBegin`, and then appends the table. If `xBegin` took the lock, the observer used the last element,
   and SQLite wrote past the array (`virtual_table_begin_overflows_array.py`). The observer now leaves room for that table. A SQLite without virtual tables had no observer, and lost rows in 5 of 16 cases on 3.41.2. It is now refused.
 - **That review's leads were real.** A failed `sqlite3_close` removes the observer, and a lock that `xSync` takes gets none. In both, an untraced busy write then made `COMMIT` succeed without two rows

@@ -11,6 +11,7 @@ from ._blob import Blob
 from ._cluster_file import NodeSelection
 from ._cursor import Cursor
 from ._extension import add_reason, has_storage_error_code, raise_late_write_error
+from ._greenlets import WriterQueue, find_writer_queue
 from ._statement import Kind, Statement
 from ._transaction import Transaction, create_lost_transaction_error
 
@@ -49,7 +50,10 @@ class Connection(sqlite3.Connection):
     # Set by `porthold.connect`.
     _node_selection: NodeSelection | None = None
 
-    def __init__(self, *arguments: Any, **options: Any) -> None:
+    def __init__(self, database: Any, *arguments: Any, **options: Any) -> None:
+        self._database_name = str(database).partition("?")[0]
+        # Set from the first write of a transaction to its end, in a process with greenlets.
+        self._writer_queue: WriterQueue | None = None
         # Held during each call, so that no thread's statement joins another's own transaction.
         self._lock: Any = threading.RLock()
         self._transaction = Transaction()
@@ -58,7 +62,7 @@ class Connection(sqlite3.Connection):
         # The cursors and blobs whose statements may be unfinished, by `id`.
         self._cursors: dict[int, weakref.ref[Cursor | Blob]] = {}
         try:
-            super().__init__(*arguments, **options)
+            super().__init__(database, *arguments, **options)
         except sqlite3.Error as error:
             error.args = (str(error).removeprefix(_OPEN_ERROR_PREFIX),)
             raise
@@ -106,9 +110,10 @@ class Connection(sqlite3.Connection):
         self._run_method(super().backup, arguments, options)
 
     def blobopen(self, *arguments: Any, **options: Any) -> Any:
-        blob = self._run_method(super().blobopen, arguments, options)
+        may_write = not options.get("readonly")
+        blob = self._run_method(super().blobopen, arguments, options, may_write=may_write)
         # A writable blob cannot outlive its transaction.
-        if not options.get("readonly"):
+        if may_write:
             return blob
         wrapper = Blob(self, blob)
         self._add_cursor(wrapper)
@@ -167,7 +172,12 @@ class Connection(sqlite3.Connection):
             self._run_call(Statement(kind), function, *arguments)
 
     def _run_method(
-        self, method: Callable[..., _Result], arguments: tuple[Any, ...], options: dict[str, Any]
+        self,
+        method: Callable[..., _Result],
+        arguments: tuple[Any, ...],
+        options: dict[str, Any],
+        *,
+        may_write: bool = False,
     ) -> _Result:
         def check_and_call() -> _Result:
             # The extension checks the snapshot only as a statement starts.
@@ -175,7 +185,7 @@ class Connection(sqlite3.Connection):
                 self._execute_control("SELECT 1 FROM sqlite_schema LIMIT 0")
             return method(*arguments, **options)
 
-        return self._run_call(Statement(Kind.OTHER), check_and_call)
+        return self._run_call(Statement(Kind.OTHER, may_write=may_write), check_and_call)
 
     def _run_call(
         self, statement: Statement, function: Callable[..., _Result], *arguments: Any
@@ -196,6 +206,8 @@ class Connection(sqlite3.Connection):
                 self._resolve_lost_transaction(statement)
             elif self._cursors and not (transaction.is_open or is_nested or is_end):
                 self._buffer_cursors()
+            if statement.may_write and self._writer_queue is None:
+                self._wait_for_other_greenlets()
             if is_end:
                 transaction.expect_end()
             shares_snapshot = is_nested and bool(self._cursors) and not transaction.is_open
@@ -208,11 +220,31 @@ class Connection(sqlite3.Connection):
                 if may_commit and not _is_in_sqlite_transaction(self):
                     transaction.record_end()
                 transaction.record_success(statement)
+                if is_end:
+                    self._writer_queue = None
                 return result
             finally:
                 if shares_snapshot:
                     self._set_cursor_snapshots("refuse")
                 self._update_transaction()
+                if not _is_in_sqlite_transaction(self):
+                    self._writer_queue = None
+
+    def _wait_for_other_greenlets(self) -> None:
+        if (queue := find_writer_queue(self._database_name)) is not None:
+            queue.wait_for_turn(self)
+            self._writer_queue = queue
+
+    def _may_hold_write_lock(self) -> bool:
+        try:
+            _is_in_sqlite_transaction(self)
+        except sqlite3.ProgrammingError:
+            # The connection is closed.
+            return False
+        return self._writer_queue is not None
+
+    def _query_busy_timeout(self) -> float:
+        return self._query_token("PRAGMA busy_timeout") / 1000
 
     def _set_cursor_snapshots(self, mode: Literal["refuse", "share"]) -> None:
         """Sets whether a statement fails if an unfinished cursor keeps it on an outdated snapshot."""

@@ -33,7 +33,7 @@ class Cursor(sqlite3.Cursor):
     def executescript(self, script: str, /) -> sqlite3.Cursor:
         connection = self.connection
         self._discard_rows()
-        parts = [(Statement(Kind.SCRIPT), script)]
+        parts = [(Statement(Kind.SCRIPT, may_write=True), script)]
         if connection._has_legacy_transaction_control():
             # The sqlite3 module commits first, so an error of the script loses no transaction.
             connection._check_transaction()
@@ -100,6 +100,9 @@ class Cursor(sqlite3.Cursor):
             )
             self._buffered_rows = collections.deque(rows)
             return self.description
+        if statement.kind is Kind.BLANK:
+            self._run_blank_statement(method, sql, parameters)
+            return None
         # An exception from a signal handler can follow the call at once.
         connection._add_cursor(self)
         method(self, sql, parameters)
@@ -108,12 +111,15 @@ class Cursor(sqlite3.Cursor):
         return self.description
 
     def _reset_statement(self) -> None:
+        self._run_blank_statement(sqlite3.Cursor.execute, "", ())
+
+    def _run_blank_statement(self, method: Callable[..., Any], sql: str, parameters: Any) -> None:
         try:
-            sqlite3.Cursor.execute(self, "")
+            method(self, sql, parameters)
         except sqlite3.ProgrammingError:
             raise
         except sqlite3.DatabaseError:
-            # After the reset, Python 3.12 and later can raise the connection's previous result code.
+            # Python 3.12 and later can raise the connection's previous result code.
             pass
 
     def _discard_rows(self) -> None:

@@ -17,6 +17,12 @@ _TOKEN_PATTERN = re.compile(
 _SEMICOLON_PATTERN = re.compile(f"{_TOKEN_PATTERN.pattern}|;", re.DOTALL)
 # As in ROLLBACK TRANSACTION name TO SAVEPOINT name.
 _MAX_CONTROL_TOKEN_COUNT = 6
+_WRITE_KEYWORDS = set(
+    "ALTER ANALYZE CREATE DELETE DROP INSERT REINDEX REPLACE UPDATE VACUUM".split()
+)
+_WRITE_PRAGMAS = {"INCREMENTAL_VACUUM", "OPTIMIZE"}
+# These write if they have a value.
+_HEADER_PRAGMAS = {"APPLICATION_ID", "AUTO_VACUUM", "SCHEMA_VERSION", "USER_VERSION"}
 
 
 class Kind(enum.Enum):
@@ -33,12 +39,16 @@ class Kind(enum.Enum):
     SCRIPT = enum.auto()
     # A call of `porthold_wait`, which takes no snapshot.
     WAIT = enum.auto()
+    # Only comments and semicolons.
+    BLANK = enum.auto()
     OTHER = enum.auto()
 
 
 class Statement(NamedTuple):
     kind: Kind
     savepoint_name: str = ""
+    # Whether it can take the write lock.
+    may_write: bool = False
 
 
 def parse_statement(sql: object) -> Statement:
@@ -61,7 +71,32 @@ def split_script(script: str) -> list[str]:
 @functools.lru_cache(maxsize=1024)
 def _parse_text(sql: str) -> Statement:
     text = sql.upper()
-    match list(itertools.islice(_split_tokens(text), _MAX_CONTROL_TOKEN_COUNT)):
+    first_tokens = list(itertools.islice(_split_tokens(text), _MAX_CONTROL_TOKEN_COUNT))
+    statement = _parse_kind(text, first_tokens)
+    return statement._replace(may_write=_may_write(text, first_tokens))
+
+
+def _may_write(text: str, first_tokens: list[str]) -> bool:
+    if "PORTHOLD_EXECUTE" in text or "PORTHOLD_IMPORT" in text:
+        return True
+    match first_tokens:
+        case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
+            return True
+        case ["WITH", *_]:
+            # REPLACE alone is also a function.
+            return not {"INTO", "UPDATE", "DELETE"}.isdisjoint(_split_tokens(text))
+        case ["PRAGMA", *tokens]:
+            has_value = not _HEADER_PRAGMAS.isdisjoint(tokens[:-1])
+            return has_value or not _WRITE_PRAGMAS.isdisjoint(tokens)
+        case [keyword, *_]:
+            return keyword in _WRITE_KEYWORDS
+    return False
+
+
+def _parse_kind(text: str, first_tokens: list[str]) -> Statement:
+    match first_tokens:
+        case [] if not _TOKEN_PATTERN.sub("", text).strip(" \t\n\f\r;"):
+            return Statement(Kind.BLANK)
         case ["BEGIN", *_]:
             return Statement(Kind.BEGIN)
         case ["COMMIT" | "END", *_]:

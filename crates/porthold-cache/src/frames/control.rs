@@ -89,6 +89,14 @@ unsafe impl Atomics for ControlBlock {}
 
 const _: () = assert!(std::mem::offset_of!(ControlBlock, visible_lsn) == 128);
 
+/// The part of each array that the cache uses at its present capacity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct UsedExtent {
+    pub(crate) frame_count: usize,
+    pub(crate) bucket_count: usize,
+    pub(crate) undo_bytes: usize,
+}
+
 impl ControlBlock {
     /// The bit that the kernel sets in a robust futex whose holder has died.
     pub(crate) const FUTEX_OWNER_DIED: u32 = 1 << 30;
@@ -100,6 +108,14 @@ impl ControlBlock {
         self.epoch_id.set(UNKNOWN_EPOCH);
         self.sample_mask.set(u64::MAX);
         self.generation.set(GENERATION_STEP);
+    }
+
+    pub(crate) fn get_used_extent(&self) -> UsedExtent {
+        UsedExtent {
+            frame_count: self.frame_limit.get() as usize,
+            bucket_count: self.bucket_count.get() as usize,
+            undo_bytes: self.undo.get_capacity() as usize,
+        }
     }
 
     /// Makes `lsn` visible. Only one thread may call it. An epoch's id never returns, so it serves as

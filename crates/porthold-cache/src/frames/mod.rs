@@ -33,7 +33,7 @@ mod undo;
 mod usage;
 mod writer;
 
-pub(crate) use control::{ControlBlock, RobustList};
+pub(crate) use control::{ControlBlock, RobustList, UsedExtent};
 pub use guard::PageGuard;
 pub(crate) use header::{FrameHeader, FrameId, Version};
 pub(crate) use hints::UsageHints;

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Acquire;
 
 use porthold_core::{Lsn, PageId};
 
-use super::header::{FrameHeader, FrameId, load_link};
+use super::header::{FrameHeader, FrameId};
 use super::table::FrameTable;
 use crate::sync::fence;
 
@@ -92,8 +92,7 @@ impl<'a, R: UsageRecorder> FrameReader<'a, R> {
     ) -> Option<Lsn> {
         // The common case is kept short and free of loops, so that the processor overlaps the memory
         // accesses of consecutive reads: the newest version, in the first frame of its chain.
-        let frame = load_link(self.table.get_bucket(page))?;
-        let header = self.table.get_header(frame);
+        let (frame, header) = self.table.follow_link(self.table.find_bucket(page)?)?;
         let load_page_lsn = || Lsn(header.page_lsn.get());
         match self.copy_newest(frame, header, page, offset, output, load_page_lsn) {
             Some(HeaderCopy { is_current: true, version: page_lsn }) if page_lsn <= lsn => {

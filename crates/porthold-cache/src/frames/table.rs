@@ -99,9 +99,9 @@ impl FrameTable {
     }
 
     /// Returns the frame that `link` leads to. Under an attached reader, another owner may have written
-    /// anything to a header's link.
+    /// anything to a header's link, and the cache may have grown past the mapping.
     #[inline(always)]
-    fn follow_link(&self, link: &AtomicU32) -> Option<(FrameId, &FrameHeader)> {
+    pub(super) fn follow_link(&self, link: &AtomicU32) -> Option<(FrameId, &FrameHeader)> {
         let frame = load_link(link)?;
         let header = self.headers.as_atomics().get(frame.0 as usize);
         #[cfg(test)]
@@ -128,6 +128,12 @@ impl FrameTable {
         }
     }
 
+    /// Returns `None` if the cache has grown since an attached reader mapped it.
+    #[inline(always)]
+    pub(super) fn find_bucket(&self, page: PageId) -> Option<&AtomicU32> {
+        self.buckets.as_atomics().get(hash_to_index(page, self.control.bucket_count.get() as usize))
+    }
+
     #[inline(always)]
     pub(crate) fn get_image_offset(&self, frame: FrameId) -> usize {
         frame.0 as usize * self.page_size
@@ -148,7 +154,7 @@ impl FrameTable {
 
     #[inline(always)]
     pub(crate) fn find_frame(&self, page: PageId) -> Option<FrameId> {
-        let mut chain = self.walk_chain(self.get_bucket(page)).take(MAX_CHAIN_STEPS);
+        let mut chain = self.walk_chain(self.find_bucket(page)?).take(MAX_CHAIN_STEPS);
         chain.find(|&frame| self.get_header(frame).page.get() == page.0)
     }
 
@@ -237,20 +243,24 @@ impl FrameTable {
     /// The first stage of a batched lookup: starts loading the bucket of `page`.
     #[inline(always)]
     pub(crate) fn prefetch_bucket(&self, page: PageId) {
-        prefetch_line(self.get_bucket(page));
+        if let Some(bucket) = self.find_bucket(page) {
+            prefetch_line(bucket);
+        }
     }
 
     /// The second stage: starts loading the likely frame's header and the ends of a slice of it.
     #[inline(always)]
     pub(crate) fn prefetch_frame(&self, page: PageId, offset: usize, length: usize) {
-        self.prefetch_link(self.get_bucket(page), offset, length);
+        if let Some(bucket) = self.find_bucket(page) {
+            self.prefetch_link(bucket, offset, length);
+        }
     }
 
     /// The third stage: does the same for the chain's second frame, if the first holds another page.
     #[inline(always)]
     pub(crate) fn prefetch_collision(&self, page: PageId, offset: usize, length: usize) {
-        let first = load_link(self.get_bucket(page));
-        let header = first.map(|frame| self.get_header(frame));
+        let first = self.find_bucket(page).and_then(|bucket| self.follow_link(bucket));
+        let header = first.map(|(_, header)| header);
         if let Some(header) = header.filter(|header| header.page.get() != page.0) {
             self.prefetch_link(&header.next_link, offset, length);
         }

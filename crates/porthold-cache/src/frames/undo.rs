@@ -64,6 +64,10 @@ pub(super) struct UndoControl {
 }
 
 impl UndoControl {
+    pub(super) fn get_capacity(&self) -> u64 {
+        self.capacity.get()
+    }
+
     pub(super) fn initialize(&self) {
         self.live_position.set(NO_POSITION + 1);
     }
@@ -87,13 +91,18 @@ impl UndoLog<'_> {
         position >= self.control.live_position.get()
     }
 
+    /// Returns `None` if the ring has grown since an attached reader mapped it.
+    fn copy_bytes(&self, offset: usize, output: &mut [u8]) -> Option<()> {
+        (offset + output.len() <= self.ring.length())
+            .then(|| self.ring.copy_optimistically(offset, output))
+    }
+
     fn read_header<T: Pod>(&self, position: u64) -> Option<T> {
         if position == NO_POSITION {
             return None;
         }
         let mut header = T::zeroed();
-        self.ring
-            .copy_optimistically(self.get_offset(position), bytemuck::bytes_of_mut(&mut header));
+        self.copy_bytes(self.get_offset(position), bytemuck::bytes_of_mut(&mut header))?;
         self.is_live(position).then_some(header)
     }
 
@@ -124,7 +133,7 @@ impl UndoLog<'_> {
         if newest.is_some_and(|checkpoint| checkpoint.page_lsn > lsn.0) {
             let start = self.find_checkpoint(version.checkpoint_position, lsn)?;
             let image_offset = self.get_offset(start) + size_of::<Checkpoint>();
-            self.ring.copy_optimistically(image_offset + offset, slice);
+            self.copy_bytes(image_offset + offset, slice)?;
             position = self.read_header::<Checkpoint>(start)?.undo_position;
         }
         loop {
@@ -135,7 +144,7 @@ impl UndoLog<'_> {
             if start < end {
                 let source =
                     self.get_offset(position) + size_of::<UndoEntry>() + start - entry_offset;
-                self.ring.copy_optimistically(source, &mut slice[start - offset..end - offset]);
+                self.copy_bytes(source, &mut slice[start - offset..end - offset])?;
             }
             if entry.previous_lsn <= lsn.0 {
                 return self.is_live(position).then_some(Lsn(entry.previous_lsn));

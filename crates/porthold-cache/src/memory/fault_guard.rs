@@ -2,19 +2,18 @@
 //!
 //! The kernel raises it for a read past the end of a truncated file, and for a read of a hole while the
 //! file system is full. The handler then replaces the guarded mappings with zeros, and the read continues.
-//! Any other `SIGBUS` goes to the previous handler. See `journal/bugs/cache/stopped-reader-gets-sigbus.md`.
+//! See `journal/bugs/cache/stopped-reader-gets-sigbus.md`.
 #![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 
 use super::region::{HUGE_PAGE_BYTES, Region};
+use super::sigbus_handler::prepare_for_faults;
 
 /// The low bits of a packed range, which hold its length in huge pages. The others hold its start.
 const LENGTH_BITS: u32 = 28;
@@ -30,7 +29,6 @@ struct Slot {
 }
 
 static FIRST_SLOT: AtomicPtr<Slot> = AtomicPtr::new(null_mut());
-static PREVIOUS_ACTION: OnceLock<libc::sigaction> = OnceLock::new();
 
 fn pack_range(range: Range<usize>) -> u64 {
     let start_index = (range.start / HUGE_PAGE_BYTES) as u64;
@@ -66,19 +64,24 @@ fn claim_slot() -> &'static Slot {
 pub(crate) struct FaultGuard(&'static Slot);
 
 impl FaultGuard {
-    /// Guards `regions`, which are replaced in their order. The first call installs the handler.
+    /// Guards `regions`, which are replaced in their order.
     ///
     /// # Safety
     ///
     /// The regions must outlive the guard, and be read only as atomics or optimistically.
     pub(crate) unsafe fn new(regions: [&Region; 2]) -> Self {
-        PREVIOUS_ACTION.get_or_init(install_handler);
+        prepare_for_faults();
         let slot = claim_slot();
         slot.has_faulted.store(false, SeqCst);
         for (packed_range, region) in slot.packed_ranges.iter().zip(regions) {
             packed_range.store(pack_range(region.locate_huge_pages()), SeqCst);
         }
         Self(slot)
+    }
+
+    /// Turns both regions into zeros, as a fault does. They then no longer keep their file allocated.
+    pub(crate) fn release_regions(&self) {
+        self.0.replace_regions();
     }
 
     /// Returns whether the regions have been replaced.
@@ -96,69 +99,26 @@ impl Drop for FaultGuard {
     }
 }
 
-/// Returns the action that the handler replaces.
-fn install_handler() -> libc::sigaction {
-    // SAFETY: zeros are a valid action, and the handler has the signature that `SA_SIGINFO` requires.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        let mut previous_action = action;
-        action.sa_sigaction = handle_signal as *const () as usize;
-        // Go's runtime requires `SA_ONSTACK` of every handler.
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-        libc::sigaction(libc::SIGBUS, &action, &mut previous_action);
-        previous_action
+impl Slot {
+    /// Returns whether both regions now hold zeros. The caller keeps the guard alive.
+    fn replace_regions(&self) -> bool {
+        self.has_faulted.store(true, SeqCst);
+        self.packed_ranges.iter().map(unpack_range).filter(|range| !range.is_empty()).all(|range| {
+            let start = std::ptr::without_provenance_mut(range.start);
+            let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+            // SAFETY: the regions outlive the guard. Their contents may change at any time.
+            unsafe { mmap_anonymous(start, range.len(), ProtFlags::READ, flags) }.is_ok()
+        })
     }
 }
 
-/// Returns whether `address` was in a guarded region, which now holds zeros.
-fn replace_regions(address: usize) -> bool {
+/// Returns whether the faulting `address` was in a guarded region, which now holds zeros. It takes no lock
+/// and does not allocate.
+pub(super) fn recover_from_fault(address: usize) -> bool {
     let has_address = |slot: &&Slot| {
         slot.packed_ranges.iter().any(|packed_range| unpack_range(packed_range).contains(&address))
     };
-    let Some(slot) = list_slots().find(has_address) else { return false };
-    slot.has_faulted.store(true, SeqCst);
-    slot.packed_ranges.iter().map(unpack_range).all(|range| {
-        let start = std::ptr::without_provenance_mut(range.start);
-        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
-        // SAFETY: the interrupted read keeps the guard, and so its regions, alive. Their contents may
-        // change at any time.
-        unsafe { mmap_anonymous(start, range.len(), ProtFlags::READ, flags) }.is_ok()
-    })
-}
-
-/// It takes no lock and does not allocate, as a signal handler must not.
-extern "C" fn handle_signal(
-    signal: c_int,
-    information: *mut libc::siginfo_t,
-    context: *mut c_void,
-) {
-    // SAFETY: the kernel passes a valid `siginfo_t`, and the previous handler has the signature that its
-    // flags name.
-    unsafe {
-        if (*information).si_code == libc::BUS_ADRERR
-            && replace_regions((*information).si_addr().addr())
-        {
-            return;
-        }
-        let get_handler = |action: &libc::sigaction| (action.sa_sigaction, action.sa_flags);
-        let was_sent = (*information).si_code <= 0;
-        match PREVIOUS_ACTION.get().map_or((libc::SIG_DFL, 0), get_handler) {
-            (libc::SIG_IGN, _) if was_sent => {}
-            (libc::SIG_DFL | libc::SIG_IGN, _) => {
-                libc::signal(signal, libc::SIG_DFL);
-                libc::raise(signal);
-            }
-            (handler, flags) if flags & libc::SA_SIGINFO != 0 => {
-                let handler: extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void) =
-                    std::mem::transmute(handler);
-                handler(signal, information, context);
-            }
-            (handler, _) => {
-                let handler: extern "C" fn(c_int) = std::mem::transmute(handler);
-                handler(signal);
-            }
-        }
-    }
+    list_slots().find(has_address).is_some_and(Slot::replace_regions)
 }
 
 #[cfg(test)]

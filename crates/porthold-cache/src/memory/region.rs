@@ -19,6 +19,7 @@ pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 const RELEASE_ALIGNMENT: usize = 64 << 10;
 /// From Linux 6.1. The `libc` crate defines it only for glibc.
 const MADV_COLLAPSE: i32 = 25;
+const OFFSET_PAST_ANY_FILE: u64 = 1 << 56;
 
 /// A type made only of atomic integers.
 ///
@@ -54,9 +55,13 @@ impl Region {
         let map = MmapRaw::from(
             MmapOptions::new().len(length + 2 * HUGE_PAGE_BYTES).no_reserve_swap().map_anon()?,
         );
+        Ok(Self::align_reservation(map, length))
+    }
+
+    fn align_reservation(map: MmapRaw, length: usize) -> Self {
         let start = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
         let base = map.as_mut_ptr().wrapping_add(start);
-        Ok(Self { map, start, base, length, file: None })
+        Self { map, start, base, length, file: None }
     }
 
     /// Maps `file` from `offset`, a multiple of the huge page size. Other processes may write only
@@ -69,25 +74,47 @@ impl Region {
     }
 
     /// As [`Self::map_file`], and keeps no descriptor, whose number a forked child could reuse.
-    pub(crate) fn map_foreign_file(
-        file: &Arc<File>,
-        offset: u64,
-        length: usize,
-    ) -> io::Result<Self> {
-        Ok(Self { file: None, ..Self::map_file(file, offset, length)? })
+    pub(crate) fn map_foreign_file(file: &File, offset: u64, length: usize) -> io::Result<Self> {
+        Self::map_with_protection(file, offset, length, ProtFlags::READ | ProtFlags::WRITE)
     }
 
     /// Maps another process's `file` from `offset`, a multiple of the base page size. The region allows
     /// only relaxed loads and [`Self::copy_optimistically`].
     pub(crate) fn map_read_only(file: &File, offset: u64, length: usize) -> io::Result<Self> {
-        let region = Self::reserve(length)?;
-        let address = region.get_pointer(0, length).cast();
-        let flags = MapFlags::SHARED | MapFlags::FIXED;
-        // SAFETY: it replaces part of the reservation, which nothing borrows yet.
-        unsafe { rustix::mm::mmap(address, length, ProtFlags::READ, flags, file, offset) }?;
+        Self::map_with_protection(file, offset, length, ProtFlags::READ)
+    }
+
+    fn map_with_protection(
+        file: &File,
+        offset: u64,
+        length: usize,
+        protection: ProtFlags,
+    ) -> io::Result<Self> {
+        // A writable reservation would count against `RLIMIT_DATA`, and `mlockall` would commit it.
+        // `memmap2` creates no inaccessible one, so that replaces a mapping which has no page.
+        let reservation = MmapOptions::new()
+            .offset(OFFSET_PAST_ANY_FILE)
+            .len(length + 2 * HUGE_PAGE_BYTES)
+            .map_raw_read_only(file)?;
+        let (start, flags) = (reservation.as_mut_ptr().cast(), MapFlags::PRIVATE | MapFlags::FIXED);
+        // SAFETY: nothing borrows the reservation yet.
+        unsafe { rustix::mm::mmap_anonymous(start, reservation.len(), ProtFlags::empty(), flags) }?;
+        let region = Self::align_reservation(reservation, length);
+        if length > 0 {
+            let flags = MapFlags::SHARED | MapFlags::FIXED;
+            // SAFETY: it replaces part of the reservation, which nothing borrows yet.
+            unsafe {
+                rustix::mm::mmap(region.base.cast(), length, protection, flags, file, offset)
+            }?;
+        }
         // A core dump of a reader must neither hold the whole cache nor allocate its holes.
         region.map.advise(Advice::DontDump)?;
         Ok(region)
+    }
+
+    #[inline(always)]
+    pub(crate) fn length(&self) -> usize {
+        self.length
     }
 
     /// Returns the addresses of the huge pages that overlap the region, all of which it has reserved.

@@ -12,14 +12,15 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 
 use super::shared_file::{FrameLayout, SharedFile};
 use crate::frames::{
-    BUCKETS_PER_FRAME, ControlBlock, FrameRegions, FrameTable, RING_BYTES, UsageHints,
+    BUCKETS_PER_FRAME, ControlBlock, FrameHeader, FrameRegions, FrameTable, RING_BYTES, UsageHints,
+    UsedExtent,
 };
 use crate::memory::{HUGE_PAGE_BYTES, MappedValue, Region, create_sealed_file, reopen_read_only};
 use crate::sampling::AttachedReads;
@@ -95,10 +96,12 @@ impl ReaderFiles {
     }
 }
 
-/// Maps the `descriptors` of another process's [`ReaderFiles`], and returns its table.
-pub(crate) fn map_reader_files(descriptors: Vec<OwnedFd>) -> io::Result<FrameTable> {
-    let files = Vec::from_iter(descriptors.into_iter().map(|it| Arc::new(File::from(it))));
-    let [index, hints, shared_file @ ..] = &files[..] else {
+/// Maps another process's [`ReaderFiles`], and returns its table and the extent that is mapped, if any.
+///
+/// The files are sparse, and sized for the machine's memory. `mlockall` would allocate each hole that a
+/// reader has mapped, so it maps only the part in use.
+pub(crate) fn map_reader_files(files: &[File]) -> io::Result<(FrameTable, Option<UsedExtent>)> {
+    let [index, hints, shared_file @ ..] = files else {
         return Err(io::Error::other(format!("descriptor_count={} is below 2", files.len())));
     };
     let map_control = || Region::map_read_only(index, 0, size_of::<ControlBlock>());
@@ -110,25 +113,28 @@ pub(crate) fn map_reader_files(descriptors: Vec<OwnedFd>) -> io::Result<FrameTab
     }
     let page_size = control.header.page_size.get() as usize;
     let max_frame_count = control.header.max_frame_count.get() as usize;
-    let layout = FrameLayout { page_size, max_frame_count };
-    let lengths = ArrayLengths::new(max_frame_count);
     let [shared_file] = shared_file else {
-        // Empty buckets make every read miss, so no frame is needed.
+        // Without a bucket, every read misses.
         let mut regions = FrameRegions::reserve(page_size, 0)?;
         regions.control = map_control()?;
-        regions.buckets = Region::reserve(lengths.bucket_bytes)?;
-        return Ok(FrameTable::from_regions(page_size, regions));
+        return Ok((FrameTable::from_regions(page_size, regions), None));
     };
-    let [headers, images] = layout.locate_arrays();
+    let extent = control.get_used_extent();
+    let undo_offset = ArrayLengths::new(max_frame_count).get_undo_offset();
+    let [headers, images] = FrameLayout { page_size, max_frame_count }.locate_arrays();
+    let header_bytes = extent.frame_count * size_of::<FrameHeader>();
+    let map_hints = |offset, length| Region::map_foreign_file(hints, offset, length);
     let regions = FrameRegions {
         control: map_control()?,
-        headers: Region::map_read_only(shared_file, headers.offset, headers.length)?,
-        images: Region::map_read_only(shared_file, images.offset, images.length)?,
-        buckets: Region::map_read_only(index, ARRAYS_OFFSET, lengths.bucket_bytes)?,
-        undo_ring: Region::map_read_only(index, lengths.get_undo_offset(), RING_BYTES)?,
-        hints: Some(
-            lengths.map_hints(|offset, length| Region::map_foreign_file(hints, offset, length))?,
-        ),
+        headers: Region::map_read_only(shared_file, headers.offset, header_bytes)?,
+        images: Region::map_read_only(shared_file, images.offset, extent.frame_count * page_size)?,
+        buckets: Region::map_read_only(
+            index,
+            ARRAYS_OFFSET,
+            extent.bucket_count * size_of::<u32>(),
+        )?,
+        undo_ring: Region::map_read_only(index, undo_offset, extent.undo_bytes)?,
+        hints: Some(ArrayLengths::new(extent.frame_count).map_hints(map_hints)?),
     };
-    Ok(FrameTable::from_regions(page_size, regions))
+    Ok((FrameTable::from_regions(page_size, regions), Some(extent)))
 }

@@ -3,11 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use porthold_cache::{AttachedCache, CacheBuilder, CacheConfig, CacheServices};
+use porthold_cache::{AttachedCache, Cache, CacheBuilder, CacheConfig, CacheServices, Slice};
 use porthold_core::{Error, Lsn, PAGE_SIZE, PageId, PatchRedo};
 
 use crate::fixture::{Fixture, wait_until_idle};
 use crate::restart::Services;
+
+fn map_cache(cache: &Cache) -> AttachedCache {
+    let descriptors = cache.share_descriptors().into_iter().map(|it| it.try_clone_to_owned());
+    AttachedCache::map(descriptors.collect::<Result<_, _>>().unwrap()).unwrap()
+}
 
 fn start_cache(services: &Services, config: CacheConfig) -> (Fixture, AttachedCache) {
     let Services { log, pages, lineage, .. } = services;
@@ -19,8 +24,7 @@ fn start_cache(services: &Services, config: CacheConfig) -> (Fixture, AttachedCa
     let builder = CacheBuilder::new(config, cache_services).allow_readers();
     let (cache, mut writer) = builder.build(log.end_lsn()).unwrap();
     writer.set_lineage(lineage.clone());
-    let descriptors = cache.share_descriptors().into_iter().map(|it| it.try_clone_to_owned());
-    let reader = AttachedCache::map(descriptors.collect::<Result<_, _>>().unwrap()).unwrap();
+    let reader = map_cache(&cache);
     (Fixture { log: log.clone(), pages: pages.clone(), cache, writer: writer.into() }, reader)
 }
 
@@ -113,4 +117,31 @@ async fn stopping_ends_freshness_and_diverging_ends_every_read() {
     fixture.cache.get_divergence_latch().check_result(divergence).unwrap_err();
     fixture.cache.stop_readers();
     assert_eq!(try_read_value(&reader, 7, lsn), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_misses_past_its_mapping_until_it_maps_a_grown_cache_again() {
+    let services = Services::create_warm().await;
+    let config = CacheConfig { capacity_bytes: 1 << 20, ..services.create_config(2) };
+    let (fixture, old_reader) = start_cache(&services, config);
+    assert!(!old_reader.is_mapping_outdated());
+    fixture.cache.resize(64 << 20).unwrap();
+    let pages = (0..2000).map(|index| 100 * index);
+    let old_lsn = fixture.cache.visible_lsn();
+    let mut old_values = Vec::new();
+    for page in pages.clone() {
+        old_values.push(fixture.read_value(page, old_lsn).await.unwrap().0);
+    }
+    let lsn = pages.clone().map(|page| fixture.write_value(page, 1)).last().unwrap();
+    wait_until_idle().await;
+    let new_reader = map_cache(&fixture.cache);
+    assert!(old_reader.is_mapping_outdated() && !new_reader.is_mapping_outdated());
+    for (page, old_value) in pages.zip(old_values) {
+        old_reader
+            .prefetch_slices([Slice { page: PageId(page), offset: 0, length: 8 }].into_iter());
+        for (lsn, expected) in [(old_lsn, old_value), (lsn, 1)] {
+            assert_eq!(try_read_value(&new_reader, page, lsn), Some(expected));
+            assert!(try_read_value(&old_reader, page, lsn).is_none_or(|value| value == expected));
+        }
+    }
 }

@@ -10,7 +10,8 @@ use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use porthold_core::{Error, Lsn, Result};
+use porthold_cache::AttachedCache;
+use porthold_core::{CancellationGuard, Error, Lsn, Result};
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -30,6 +31,8 @@ const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(160);
 /// After `READONLY`, commits are forwarded for this long before one tries the node itself again.
 const FORWARDING_PERIOD: Duration = Duration::from_secs(1);
+/// Requests that expire within this time share one reading of the cluster file.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer timeout could overflow an `Instant`.
 const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -79,6 +82,7 @@ pub(crate) struct Channel {
     reconnect_at: Instant,
     /// Until then, the node is taken to be a replica.
     forwards_until: Instant,
+    next_file_check: Instant,
     /// Set for good once the node is known to have another history.
     divergence: Option<Error>,
     /// By id, which is also the tag of each attempt.
@@ -105,6 +109,7 @@ impl Channel {
             link_error: None,
             reconnect_at: Instant::now(),
             forwards_until: Instant::now(),
+            next_file_check: Instant::now(),
             divergence: None,
             requests: FxHashMap::default(),
             last_id: 0,
@@ -144,18 +149,22 @@ impl Channel {
         timeout: Duration,
         consumer: Consumer,
     ) -> Result<RequestId> {
+        let _cancellation = CancellationGuard::new();
         self.handle_fork();
+        if self.requests.is_empty() {
+            AttachedCache::prepare_for_faults();
+        }
         // Written to the socket of a node that has exited, it would have an unknown outcome.
         if command.has_effect() && self.requests.is_empty() {
             self.receive_messages();
         }
         // A new connection maps the cache again, and repeats the requests that have no effect.
-        if (self.view.has_faulted() || self.view.may_be_revoked())
+        if (self.view.is_mapping_outdated() || self.view.may_be_revoked())
             && self.link.as_ref().is_some_and(Link::is_open)
             && !self.requests.values().any(|request| request.command.has_effect())
         {
             self.close_link(describe_loss(
-                "a read of the cache has faulted, or a token was revoked",
+                "the mapping of the cache is outdated, or a token was revoked",
             ));
         }
         if let Some(error) = &self.divergence {
@@ -193,6 +202,7 @@ impl Channel {
         id: RequestId,
         is_expected: impl FnOnce(&Command) -> bool,
     ) -> Result<(Command, Result<Outcome>)> {
+        let _cancellation = CancellationGuard::new();
         self.handle_fork();
         if !self.requests.get(&id.0).is_some_and(|request| is_expected(&request.command)) {
             return Err(Error::Invalid(format!(
@@ -333,7 +343,7 @@ impl Channel {
             }
             State::Unsent { last_error, .. } if now >= deadline => {
                 let last_error = last_error.take();
-                let error = self.describe_expiry(last_error);
+                let error = self.describe_expiry(last_error, now);
                 self.complete_request(id, Err(error));
             }
             State::Unsent { retry_at, .. } if now < *retry_at => {
@@ -366,12 +376,14 @@ impl Channel {
     }
 
     /// Returns the error of a request that ran out of time before its next attempt.
-    fn describe_expiry(&mut self, last_error: Option<Error>) -> Error {
-        if self.link.is_none()
-            && let Err(error) = self.target.check_cluster_file()
-        {
-            self.close_link(error.clone());
-            return error;
+    fn describe_expiry(&mut self, last_error: Option<Error>, now: Instant) -> Error {
+        if self.link.is_none() && now >= self.next_file_check {
+            let result = self.target.check_cluster_file();
+            self.next_file_check = Instant::now() + FILE_CHECK_INTERVAL;
+            if let Err(error) = result {
+                self.close_link(error.clone());
+                return error;
+            }
         }
         let error = self.link_error.clone().or(last_error);
         error.unwrap_or_else(|| Error::from_no_reply(&self.target.node_name, Lsn(0), None))

@@ -18,7 +18,7 @@ use super::api::{borrow_text, get_api, get_progress_setter};
 use super::callbacks::CallbackLayout;
 use super::connection::{OwnedConnection, RawConnection};
 use super::file::get_state_for_release;
-use super::keyword::{is_data_statement, list_called_names};
+use super::keyword::{is_data_statement, list_called_names, may_name_several_tables};
 use super::library::with_file;
 use super::private_state::TraceLayout;
 use super::script::Script;
@@ -99,6 +99,11 @@ fn calls_added_function(caller: RawConnection, sql: &CStr) -> bool {
     })
 }
 
+/// Returns whether `caller` has a temporary or an attached database, which a private connection lacks.
+fn has_other_database(caller: RawConnection) -> bool {
+    !caller.get_file(c"temp").is_null() || caller.has_attached_database()
+}
+
 /// Makes each function fail that is not SQLite's own, such as `porthold_export` or one of an automatic
 /// extension. Returns whether it succeeded.
 fn disable_added_functions(connection: RawConnection) -> bool {
@@ -153,13 +158,26 @@ pub(super) unsafe fn prefetch_script(
     sql: &CStr,
     arguments: &[*mut sqlite3_value],
 ) {
+    // SAFETY: guaranteed by the caller.
+    unsafe { prefetch_pages(file, sql, arguments, true) };
+}
+
+/// # Safety
+///
+/// As for [`prefetch_script`].
+unsafe fn prefetch_pages(
+    file: *mut sqlite3_file,
+    sql: &CStr,
+    arguments: &[*mut sqlite3_value],
+    may_use_other_database: bool,
+) {
     // SAFETY: guaranteed by the caller. The private connection calls no method of this file.
     let Some(state) = (unsafe { get_state_for_release(file) }) else { return };
     if state.session.dry_run_count == 0 || !is_data_statement(sql.to_bytes()) {
         return;
     }
     let caller = state.get_connection();
-    if calls_added_function(caller, sql) {
+    if calls_added_function(caller, sql) || may_use_other_database && has_other_database(caller) {
         return;
     }
     let timeout = state.session.options.timeout.min(MAX_TIMEOUT);
@@ -201,7 +219,7 @@ pub(super) unsafe fn prefetch_statement(file: *mut sqlite3_file, layout: &TraceL
         };
         let text = (api.expanded_sql)(write);
         if let Some(sql) = borrow_text(text) {
-            prefetch_script(file, sql, &[]);
+            prefetch_pages(file, sql, &[], may_name_several_tables(sql.to_bytes()));
         }
         (api.free)(text.cast());
     }

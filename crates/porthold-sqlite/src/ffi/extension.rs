@@ -4,6 +4,7 @@ use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 
+use porthold_core::CancellationGuard;
 use rusqlite::ffi::{
     SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_OK, SQLITE_OK_LOAD_PERMANENTLY, sqlite3,
     sqlite3_api_routines,
@@ -28,6 +29,7 @@ unsafe extern "C" fn sqlite3_portholdsqlite_init(
     message: *mut *mut c_char,
     table: *const sqlite3_api_routines,
 ) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: SQLite passes an open connection, a writable message and its table.
     unsafe {
         // Every later connection uses that copy.
@@ -77,6 +79,7 @@ unsafe extern "C" fn prepare_connection(
     message: *mut *mut c_char,
     table: *const sqlite3_api_routines,
 ) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: SQLite passes an open connection, a writable message and its table. The file's state
     // is not used after SQL runs.
     unsafe {

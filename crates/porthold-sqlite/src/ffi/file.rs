@@ -2,7 +2,7 @@
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 
-use porthold_core::Error;
+use porthold_core::{CancellationGuard, Error};
 use rusqlite::ffi::*;
 
 use super::api::{allocate_message, borrow_text, get_table};
@@ -128,6 +128,7 @@ unsafe fn run_method(
     get_code: impl FnOnce(&VfsError) -> c_int,
     method: impl FnOnce(&mut OpenFile) -> VfsResult<()>,
 ) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: guaranteed by the caller.
     let file = match unsafe { get_state(file) } {
         Ok(file) => file,
@@ -172,6 +173,7 @@ unsafe fn run_checked_method(
 }
 
 unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // A forked child leaks the state, whose destructors would take the parent's locks.
     if !is_forked() {
         // SAFETY: `open_database_file` allocated the state, and SQLite closes a file once.
@@ -263,6 +265,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
 }
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: SQLite passes an open file.
     if let Some(file) = unsafe { get_state_for_release(file) } {
         file.release_lock(level != SQLITE_LOCK_NONE);
@@ -336,6 +339,7 @@ unsafe fn handle_pragma(
     file: *mut sqlite3_file,
     [message, name_buffer, value]: &mut [*mut c_char; 3],
 ) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: guaranteed by the caller. SQLite allocates the name of a statement's pragma for this call.
     unsafe {
         let Some(name) = borrow_text(*name_buffer) else { return SQLITE_NOTFOUND };

@@ -7,6 +7,7 @@ use std::ptr::{null, null_mut};
 use std::rc::Rc;
 use std::time::Duration;
 
+use porthold_core::CancellationGuard;
 use porthold_core::Lsn;
 use porthold_embed::Position;
 use rusqlite::ffi::{
@@ -266,6 +267,7 @@ unsafe fn run_function<T: Output>(
     values: *mut *mut sqlite3_value,
     function: fn(&Call<'_>) -> Result<T>,
 ) {
+    let _cancellation = CancellationGuard::new();
     let api = get_api();
     // SAFETY: guaranteed by the caller. SQLite copies the message.
     unsafe {

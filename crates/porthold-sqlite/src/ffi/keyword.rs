@@ -70,6 +70,24 @@ pub(super) fn list_called_names(mut sql: &[u8]) -> impl Iterator<Item = String> 
     words.filter(|(_, rest)| rest.trim_ascii_start().starts_with(b"(")).map(|(word, _)| word)
 }
 
+/// Returns false only if `sql` is one write that names no table but its target.
+pub(super) fn may_name_several_tables(sql: &[u8]) -> bool {
+    let (first_word, mut rest) = split_keyword(sql);
+    if first_word == "DELETE" {
+        rest = split_keyword(rest).1;
+    }
+    loop {
+        let word;
+        (word, rest) = split_keyword(rest);
+        match word.as_str() {
+            "" => return false,
+            "FROM" => return true,
+            "IN" if !rest.trim_ascii_start().starts_with(b"(") => return true,
+            _ => {}
+        }
+    }
+}
+
 fn skip_past<'a>(text: &'a [u8], terminator: &[u8]) -> &'a [u8] {
     let index = text.windows(terminator.len()).position(|window| window == terminator);
     index.map_or(&[], |index| &text[index + terminator.len()..])
@@ -85,5 +103,18 @@ fn skips_what_sqlite_skips_before_a_statement() {
         ("; /* SELECT", ""),
     ] {
         assert_eq!(split_keyword(sql.as_bytes()).0, expected, "{sql:?}");
+    }
+}
+
+#[test]
+fn finds_each_clause_that_can_name_another_table() {
+    for (sql, expected) in [
+        ("DELETE FROM accounts WHERE id IN (1, 2)", false),
+        ("INSERT INTO accounts VALUES (1, 2)", false),
+        ("UPDATE accounts SET balance = 0 WHERE id in changed_ids", true),
+        ("UPDATE accounts SET balance = 0 FROM changes", true),
+        ("DELETE FROM accounts WHERE id IN (SELECT id FROM changes)", true),
+    ] {
+        assert_eq!(may_name_several_tables(sql.as_bytes()), expected, "{sql:?}");
     }
 }

@@ -8,6 +8,7 @@
 use std::ffi::{c_int, c_void};
 use std::time::{Duration, Instant};
 
+use porthold_core::CancellationGuard;
 use rusqlite::ffi::sqlite3_file;
 
 use super::connection::RawConnection;
@@ -83,6 +84,7 @@ pub(super) unsafe fn cancel_lock_wait(file: *mut sqlite3_file) {
 
 /// Returns 1, for another attempt, once the session has the lock or the wait has failed.
 unsafe extern "C" fn wait_for_lock(file: *mut c_void, _: c_int) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: the argument is an open file, of which no method is running. No result is used after
     // the application's handler has run.
     let get_state = || unsafe { get_state_for_release(file.cast()) };

@@ -20,6 +20,7 @@ mod journal;
 mod keyword;
 mod library;
 mod lock_wait;
+mod lookaside;
 mod mistaken_file;
 mod module_blobs;
 mod open_file;

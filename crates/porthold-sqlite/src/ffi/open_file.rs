@@ -417,9 +417,12 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Returns false where `autocommit_returning=1` asks for the behavior of a local file.
+    /// Returns false where `autocommit_returning=1` asks for the behavior of a local file. That concerns
+    /// only a write that delays a commit of this file.
     pub fn must_reset_busy_writes(&self) -> bool {
-        !self.session.options.allows_autocommit_returning || !self.get_connection().is_autocommit()
+        !self.session.options.allows_autocommit_returning
+            || !self.session.has_write_lock()
+            || !self.get_connection().is_autocommit()
     }
 
     /// Returns true, once, if the statement that asks for the write lock must run again.
@@ -460,7 +463,9 @@ impl OpenFile {
         if self.session.pipeline.is_none()
             && let Some(tracer) = self.get_tracer()
         {
-            if self.must_reset_busy_writes() && connection.has_busy_attached_write() {
+            if (must_commit_first || !connection.is_autocommit())
+                && connection.has_busy_attached_write()
+            {
                 return Err(VfsError::Refused(BUSY_WRITE_REASON.into()));
             }
             add_savepoint_observer(connection, tracer)?;

@@ -6,7 +6,7 @@ use std::io::{ErrorKind, Write};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use porthold_core::Error;
+use porthold_core::{CancellationGuard, Error};
 use rusqlite::ffi::{
     ErrorCode, SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL, SQLITE_IOERR_READ,
     SQLITE_IOERR_WRITE, SQLITE_READONLY,
@@ -47,6 +47,7 @@ pub(super) fn format_message(reason: impl std::fmt::Display) -> CString {
 
 /// Writes to standard error. If that is a closed pipe, the `SIGPIPE` is discarded, not delivered.
 fn print_line(text: &str) {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: each set is initialized before it is read, and this thread's mask is restored.
     unsafe {
         let [mut signals, mut old_mask]: [libc::sigset_t; 2] = std::mem::zeroed();

@@ -11,10 +11,12 @@ use std::mem::offset_of;
 use std::ptr::null;
 use std::rc::{Rc, Weak};
 
+use porthold_core::CancellationGuard;
 use rusqlite::ffi::{SQLITE_IOERR_WRITE, SQLITE_OK, sqlite3, sqlite3_module, sqlite3_vtab};
 
 use super::api::get_api;
 use super::connection::RawConnection;
+use super::lookaside::free_connection_memory;
 use super::private_state::TraceLayout;
 use super::report::report_error;
 use super::trace::{Tracer, WriteCoverage};
@@ -114,11 +116,10 @@ pub(super) fn add_savepoint_observer(
         if capacity > count.next_multiple_of(ARRAY_INCREMENT) {
             let array = allocate_array::<*mut TransactionEntry>(capacity)
                 .inspect_err(|_| (get_api().free)(observer.cast()))?;
-            // The old array is leaked, because it may be lookaside memory, which no public function frees.
             if count > 0 {
                 array.copy_from_nonoverlapping(*array_field, count);
             }
-            *array_field = array;
+            free_connection_memory(connection, array_field.replace(array).cast());
         }
         observer.write(SavepointObserver {
             entry: TransactionEntry {
@@ -184,6 +185,7 @@ unsafe extern "C" fn observe_release(table: *mut sqlite3_vtab, _: c_int) -> c_in
 }
 
 unsafe extern "C" fn check_commit(table: *mut sqlite3_vtab) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: SQLite passes an observer's table.
     let Some(tracer) = (unsafe { (*get_observer(table)).tracer.upgrade() }) else {
         return SQLITE_OK;

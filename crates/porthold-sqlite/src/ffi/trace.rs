@@ -9,6 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::rc::Rc;
 
+use porthold_core::CancellationGuard;
 use porthold_core::Lsn;
 use rusqlite::ffi::{
     SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_FSYNC, SQLITE_IOERR_READ, SQLITE_NOMEM, SQLITE_OK,
@@ -486,6 +487,7 @@ unsafe extern "C" fn receive_event(
     subject: *mut c_void,
     detail: *mut c_void,
 ) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: SQLite passes the argument of `install_callback`, and those that it documents for the
     // event. The new reference keeps the tracer if the application's callback detaches its last file.
     unsafe {

@@ -4,6 +4,7 @@
 use std::ffi::{CStr, c_char, c_int};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use porthold_core::CancellationGuard;
 use rusqlite::ffi::{
     SQLITE_CANTOPEN, SQLITE_ERROR, SQLITE_OK, SQLITE_OPEN_MAIN_DB, SQLITE_OPEN_MAIN_JOURNAL,
     SQLITE_OPEN_SUPER_JOURNAL, SQLITE_PERM, sqlite3_file, sqlite3_vfs,
@@ -112,6 +113,7 @@ unsafe extern "C" fn open_file(
     flags: c_int,
     output_flags: *mut c_int,
 ) -> c_int {
+    let _cancellation = CancellationGuard::new();
     // SAFETY: `file` has `szOsFile` bytes, enough for either VFS. `path` has URI parameters if it is
     // a database's, and `output_flags` is null or writable.
     unsafe {

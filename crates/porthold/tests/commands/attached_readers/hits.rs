@@ -123,7 +123,10 @@ fn reads_stay_exact_through_clears_resizes_and_restarts() {
         is_done.store(true, Ordering::Relaxed);
         for reader in readers {
             let statistics = reader.join().unwrap();
-            assert!(statistics.hit_count > 0 && statistics.attach_count == 3, "{statistics:?}");
+            // One handshake for each of the node's processes. Each resize also changes three sizes of
+            // the mapping, which the reader sees together unless the node is preempted between them.
+            let is_count_expected = (3..=3 + 2 * 3).contains(&statistics.attach_count);
+            assert!(statistics.hit_count > 0 && is_count_expected, "{statistics:?}");
         }
     });
 }

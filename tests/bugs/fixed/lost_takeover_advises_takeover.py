@@ -3,7 +3,6 @@
 --control: the opens run one after another.
 """
 
-# trigger: depends on timing
 import multiprocessing
 import sqlite3
 import sys

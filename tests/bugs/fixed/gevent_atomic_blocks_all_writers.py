@@ -4,7 +4,6 @@ Each block waits 50 ms for I/O. All but the first fail, and so does a writer on 
 --control uses a threaded worker.
 """
 
-# trigger: depends on timing
 import os
 import socket
 import sqlite3
