@@ -37,7 +37,7 @@ A signal would interrupt the host's system calls, and end it if the host had rep
 Mapping the frames at the first read would help only a reader that never reads.
 
 A forked child inherits the mapping and not the thread. Starting one in a `pthread_atfork` handler would break `unshare(CLONE_NEWUSER)` in every child.
-`MADV_DONTFORK` would work, with a check for a fork in each hit and a handshake for each child. It is not built.
+`MADV_DONTFORK` would need a check for a fork in each hit. So such a handler replaces the frames with zeros, as a fault does, and the child maps them again with its first request.
 
 ## A revoked process's mapping
 

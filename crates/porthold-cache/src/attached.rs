@@ -8,7 +8,6 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
@@ -75,8 +74,6 @@ pub struct AttachedCache {
     table: Arc<FrameTable>,
     /// What `table` maps, if the owner shares its frames.
     extent: Option<UsedExtent>,
-    /// The process in which the thread of [`Self::release_after_owner_exit`] runs, or 0.
-    watching_process_id: Arc<AtomicU32>,
 }
 
 /// Records reads as hints, since the frames' headers are read-only.
@@ -119,7 +116,7 @@ impl AttachedCache {
         // The headers become zeros first, so a copy of a zeroed image fails its sequence check.
         // SAFETY: each clone drops the guard before the table, whose frames it only copies.
         let fault_guard = Arc::new(unsafe { FaultGuard::new([&table.headers, &table.images]) });
-        Self { fault_guard, table, extent: None, watching_process_id: Arc::default() }
+        Self { fault_guard, table, extent: None }
     }
 
     /// Unblocks `SIGBUS` on the calling thread, and installs a handler unless that is the present one. The
@@ -131,17 +128,15 @@ impl AttachedCache {
         prepare_for_faults();
     }
 
-    /// Starts a thread that unmaps the frames once their owner has exited, unless this process has one.
-    /// Without it, an idle reader keeps a file allocated that no later owner can reach.
+    /// Starts a thread that unmaps the frames once their owner has exited. Without it, an idle reader keeps a
+    /// file allocated that no later owner can reach. A forked child has no such thread, so it starts with an
+    /// [outdated](Self::is_mapping_outdated) mapping that has no frames.
     ///
     /// # Errors
     ///
     /// The operating system's error if it refuses a thread.
     pub fn release_after_owner_exit(&self) -> io::Result<()> {
-        let process_id = std::process::id();
-        if self.watching_process_id.swap(process_id, Relaxed) == process_id {
-            return Ok(());
-        }
+        self.fault_guard.release_regions_in_children();
         let (fault_guard, table) = (Arc::downgrade(&self.fault_guard), Arc::downgrade(&self.table));
         let watch_owner = move || loop {
             std::thread::sleep(OWNER_POLL_INTERVAL);
@@ -151,8 +146,7 @@ impl AttachedCache {
                 return fault_guard.release_regions();
             }
         };
-        let thread = porthold_core::spawn_thread("porthold-watch", watch_owner);
-        thread.map(drop).inspect_err(|_| self.watching_process_id.store(0, Relaxed))
+        porthold_core::spawn_thread("porthold-watch", watch_owner).map(drop)
     }
 
     /// Returns whether reads may miss until the caller maps the cache again. That follows a change of its

@@ -65,12 +65,12 @@ impl View {
         // The old mapping has its page tables, and clones share it.
         let is_same = self.cache.as_ref().is_some_and(|old_cache| old_cache.is_same_cache(&cache));
         if !is_same || self.is_mapping_outdated() {
+            if is_in_other_container {
+                // Without a thread, the next handshake replaces the mapping.
+                let _ = cache.release_after_owner_exit();
+            }
             self.cache = Some(cache);
             self.published_lsn = Lsn(0);
-        }
-        if let Some(cache) = self.cache.as_ref().filter(|_| is_in_other_container) {
-            // Without a thread, the next handshake replaces the mapping.
-            let _ = cache.release_after_owner_exit();
         }
         Ok(())
     }

@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import random
 import shutil
 import subprocess
 
 import cluster
 
-USER_ID = 54321
+# The limit counts a user's threads in every namespace, so concurrent scripts need different users.
+USER_ID = random.randrange(20_000, 60_000)
 USER_PREFIX = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
 
 

@@ -23,6 +23,7 @@ const LENGTH_BITS: u32 = 28;
 struct Slot {
     is_used: AtomicBool,
     has_faulted: AtomicBool,
+    is_released_in_child: AtomicBool,
     /// Each is one word, so that the handler never combines the ends of two ranges.
     packed_ranges: [AtomicU64; 2],
     next: AtomicPtr<Slot>,
@@ -84,6 +85,21 @@ impl FaultGuard {
         self.0.replace_regions();
     }
 
+    /// Makes each later `fork` call [`Self::release_regions`] in the child.
+    pub(crate) fn release_regions_in_children(&self) {
+        static IS_REGISTERED: AtomicBool = AtomicBool::new(false);
+        extern "C" fn release_in_child() {
+            for slot in list_slots().filter(|slot| slot.is_released_in_child.load(SeqCst)) {
+                slot.replace_regions();
+            }
+        }
+        self.0.is_released_in_child.store(true, SeqCst);
+        if !IS_REGISTERED.swap(true, SeqCst) {
+            // SAFETY: the handler takes no lock and does not allocate.
+            unsafe { libc::pthread_atfork(None, None, Some(release_in_child)) };
+        }
+    }
+
     /// Returns whether the regions have been replaced.
     pub(crate) fn has_faulted(&self) -> bool {
         self.0.has_faulted.load(SeqCst)
@@ -95,6 +111,7 @@ impl Drop for FaultGuard {
         for packed_range in &self.0.packed_ranges {
             packed_range.store(0, SeqCst);
         }
+        self.0.is_released_in_child.store(false, SeqCst);
         self.0.is_used.store(false, SeqCst);
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use porthold_core::unpin_thread;
+use porthold_core::{build_runtime, spawn_thread, unpin_thread};
 use tokio::runtime::Builder;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -19,6 +19,8 @@ use tokio_util::sync::CancellationToken;
 /// that hangs is replaced.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough to join an idle blocking thread. One in a name lookup is left running.
+const JOIN_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Stops and joins the thread when it is dropped, so that a later `fork` finds no lock held.
 struct ThreadGuard {
@@ -65,14 +67,13 @@ fn start_thread(
 ) -> io::Result<ThreadGuard> {
     let stop = CancellationToken::new();
     let stopped = stop.clone();
-    let thread = std::thread::Builder::new().name("porthold-beat".into()).spawn(move || {
+    let thread = spawn_thread("porthold-beat", move || {
         unpin_thread();
-        match Builder::new_current_thread().enable_all().build() {
+        match build_runtime(Builder::new_current_thread().enable_all()) {
             Ok(runtime) => {
                 let heartbeats = run_unless_stalled(heartbeats, &progress);
                 runtime.block_on(stopped.run_until_cancelled(heartbeats));
-                // A name lookup may still be running.
-                runtime.shutdown_background();
+                runtime.shutdown_timeout(JOIN_TIMEOUT);
             }
             Err(error) => tracing::warn!(%error, "cannot start the log writer's heartbeats"),
         }
