@@ -138,7 +138,7 @@ impl Store {
         horizon: Lsn,
     ) -> Result<()> {
         self.release_exported_runs(self.directory.measure_free_bytes().unwrap_or(u64::MAX));
-        let outcome = (self.check_merge_space(&inputs, later_runs))
+        let outcome = (self.check_merge_space(&inputs, later_runs, horizon))
             .and_then(|()| self.merge_runs(&inputs, later_runs, horizon));
         if inputs[0].index.start_lsn == Lsn(0) {
             let _files = self.files_lock.lock();

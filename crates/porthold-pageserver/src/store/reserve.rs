@@ -92,12 +92,13 @@ impl Store {
         &self,
         inputs: &[Arc<Run>],
         later_runs: &[Arc<Run>],
+        horizon: Lsn,
     ) -> Result<()> {
         let free_bytes = self.directory.measure_free_bytes().unwrap_or(u64::MAX);
         if count_block_bytes(inputs) <= free_bytes {
             return Ok(());
         }
-        let data_bytes = estimate_data_bytes(inputs, later_runs)?;
+        let data_bytes = estimate_kept_bytes(inputs, later_runs, horizon)?;
         // The margin is for the estimate's error.
         if data_bytes - data_bytes / 16 > free_bytes {
             return Err(Error::Unavailable(format!(
@@ -208,12 +209,17 @@ fn count_block_bytes(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.index.get_blocks_end()).sum()
 }
 
-/// Returns about the size of the blocks of `runs` once every version is folded. The indexes cannot
-/// tell: runs may share pages or not, and a page's patches may overlap or not.
+/// Returns about the size of the blocks of `runs` once every version is folded.
+pub(super) fn estimate_data_bytes(runs: &[Arc<Run>], later_runs: &[Arc<Run>]) -> Result<u64> {
+    estimate_kept_bytes(runs, later_runs, Lsn(u64::MAX))
+}
+
+/// Returns about the size of the blocks of `runs` once the versions through `horizon` are folded. The
+/// indexes cannot tell: runs may share pages or not, and a page's patches may overlap or not.
 ///
 /// It samples the stored bytes, and measures the share of each one's page that folding keeps. A page
 /// that `later_runs` overwrite keeps nothing.
-pub(super) fn estimate_data_bytes(runs: &[Arc<Run>], later_runs: &[Arc<Run>]) -> Result<u64> {
+fn estimate_kept_bytes(runs: &[Arc<Run>], later_runs: &[Arc<Run>], horizon: Lsn) -> Result<u64> {
     let sample_bytes = count_block_bytes(runs) as f64 / f64::from(SAMPLE_COUNT);
     // The irrational step keeps a periodic layout from biasing the samples.
     let mut offsets = (0..SAMPLE_COUNT)
@@ -227,7 +233,7 @@ pub(super) fn estimate_data_bytes(runs: &[Arc<Run>], later_runs: &[Arc<Run>]) ->
             if let Some(page) = find_page_at(run, offset - run_offset, &mut buffer)?
                 && !is_page_overwritten(page, runs, later_runs, &mut buffer)?
             {
-                data_bytes += sample_bytes * measure_kept_share(runs, page, &mut buffer)?;
+                data_bytes += sample_bytes * measure_kept_share(runs, page, horizon, &mut buffer)?;
             }
         }
         run_offset = end_offset;
@@ -252,43 +258,66 @@ fn find_page_at(run: &Run, offset: u64, buffer: &mut Vec<u8>) -> Result<Option<P
     Ok(None)
 }
 
-/// Returns the folded size of `page` divided by its size in `runs`. Reads two blocks of each at most.
-fn measure_kept_share(runs: &[Arc<Run>], page: PageId, buffer: &mut Vec<u8>) -> Result<f64> {
-    let (max_lsn, mut folded) = (Lsn(u64::MAX), Patch::default());
-    let (mut stored_bytes, mut kept_lsn) = (0, None);
+/// Returns the size of `page` once it is folded through `horizon`, divided by its size in `runs`. Reads
+/// three blocks of each at most.
+fn measure_kept_share(
+    runs: &[Arc<Run>],
+    page: PageId,
+    horizon: Lsn,
+    buffer: &mut Vec<u8>,
+) -> Result<f64> {
+    let (mut folded, mut kept_lsn) = (Patch::default(), None);
+    let (mut expired_bytes, mut unexpired_bytes) = (0, 0);
     for run in runs {
         yield_cpu_if_due();
         if run.index.filter.may_contain(page.0)
-            && let Some(last_block) = run.find_block(page, max_lsn)
+            && let Some(last_block) = run.find_block(page, Lsn(u64::MAX))
         {
+            let locations = &run.index.block_locations;
+            let count_bytes_between = |first: usize, last: usize| {
+                locations[last].offset.saturating_sub(locations[first].get_range().end)
+            };
             let first_block = run.find_block(page, Lsn(0)).unwrap_or(0);
-            if first_block < last_block {
-                let locations = &run.index.block_locations;
+            let horizon_block = run.find_block(page, horizon).unwrap_or(0);
+            if first_block < horizon_block {
                 run.read_block(first_block, buffer)?;
-                stored_bytes += count_page_bytes(buffer, page)?
-                    + (locations[last_block].offset - locations[first_block + 1].offset);
+                expired_bytes += count_page_bytes(buffer, page, horizon)?.0
+                    + count_bytes_between(first_block, horizon_block);
             }
-            run.read_block(last_block, buffer)?;
-            stored_bytes += count_page_bytes(buffer, page)?;
+            if horizon_block < last_block {
+                run.read_block(last_block, buffer)?;
+                unexpired_bytes += count_page_bytes(buffer, page, horizon)?.1
+                    + count_bytes_between(horizon_block, last_block);
+            }
+            run.read_block(horizon_block, buffer)?;
+            let block_bytes = count_page_bytes(buffer, page, horizon)?;
+            expired_bytes += block_bytes.0;
+            unexpired_bytes += block_bytes.1;
             let block = Block::parse(buffer)?;
-            kept_lsn = block.visit_patches(page, max_lsn, |patch| folded.fold(patch))?.or(kept_lsn);
+            kept_lsn = block.visit_patches(page, horizon, |patch| folded.fold(patch))?.or(kept_lsn);
         }
-        if run.index.discards.find_last(page, max_lsn) > kept_lsn {
+        if run.index.discards.find_last(page, horizon) > kept_lsn {
             folded.zero_page();
             kept_lsn = None;
         }
     }
     let kept = kept_lsn.map(|lsn| Entry { page, lsn, patch: folded.view().as_bytes() });
-    Ok(kept.map_or(0, Entry::count_bytes) as f64 / stored_bytes.max(1) as f64)
+    let kept_bytes = kept.map_or(0, Entry::count_bytes) as u64 + unexpired_bytes;
+    Ok(kept_bytes as f64 / (expired_bytes + unexpired_bytes).max(1) as f64)
 }
 
-/// Returns the bytes of the encoded `block` that belong to `page`.
-fn count_page_bytes(block: &[u8], page: PageId) -> Result<u64> {
+/// Returns the bytes of the encoded `block` that belong to `page`: through `horizon`, and above it.
+fn count_page_bytes(block: &[u8], page: PageId, horizon: Lsn) -> Result<(u64, u64)> {
     let mut entries = Block::parse(block)?.entries;
-    let (mut remaining_bytes, mut page_bytes) = (block.len(), 0);
+    let (mut remaining_bytes, mut expired_bytes, mut unexpired_bytes) = (block.len(), 0, 0);
     while let Some(entry) = Entry::split_first(&mut entries)? {
-        page_bytes += if entry.page == page { remaining_bytes - entries.len() } else { 0 };
+        let entry_bytes = (remaining_bytes - entries.len()) as u64;
         remaining_bytes = entries.len();
+        if entry.page == page && entry.lsn <= horizon {
+            expired_bytes += entry_bytes;
+        } else if entry.page == page {
+            unexpired_bytes += entry_bytes;
+        }
     }
-    Ok(page_bytes as u64)
+    Ok((expired_bytes, unexpired_bytes))
 }

@@ -752,6 +752,30 @@ fn a_merge_whose_output_cannot_fit_is_refused_before_it_writes() {
 }
 
 #[test]
+fn the_space_of_a_merge_includes_the_versions_above_its_horizon() {
+    let discard_pages = |fixture: &mut Fixture| {
+        fixture.commit(&[PageRange { first: PageId(0), count: 128 }], &[]);
+    };
+    let overwrite_pages = |fixture: &mut Fixture| {
+        (0..16).for_each(|round| OVERWRITING_WORKLOADS[0](fixture, round));
+    };
+    // The pages take 1 MiB at the horizon.
+    for (change_pages, kept_kib) in [(discard_pages as fn(&mut _), 1024), (overwrite_pages, 3072)] {
+        let mut fixture = Fixture::new();
+        overwrite_pages(&mut fixture);
+        let horizon = fixture.log.end_lsn();
+        change_pages(&mut fixture);
+        fixture.store.flush().unwrap();
+        for (free_kib, is_admitted) in [(kept_kib * 7 / 8, false), (kept_kib * 9 / 8, true)] {
+            *fixture.store.directory.capacity_bytes.lock() =
+                Some(measure_directory(fixture.directory.path()) + (free_kib << 10));
+            let outcome = fixture.store.check_merge_space(&fixture.store.list_runs(), &[], horizon);
+            assert_eq!(outcome.is_ok(), is_admitted, "free_kib={free_kib} outcome={outcome:?}");
+        }
+    }
+}
+
+#[test]
 fn a_rewrite_without_space_does_not_block_a_collection() {
     let mut fixture = Fixture::new();
     (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
