@@ -1,7 +1,6 @@
 //! A log node's measurements.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -118,12 +117,12 @@ impl Shared {
         registry.add_gauge(
             "log_is_disk_low",
             "1 while disk space or descriptors are low.",
-            self.is_disk_low.load(Relaxed),
+            self.is_short_of_space(),
         );
         registry.add_gauge(
             "log_is_disk_full",
             "1 while the node takes no entries for lack of disk space.",
-            self.is_disk_full.load(Relaxed),
+            self.lacks_space(),
         );
         let Some(storage) = self.storage.get() else { return };
         let table = storage.table.read();

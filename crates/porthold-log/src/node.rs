@@ -24,7 +24,7 @@ use crate::observations::Observations;
 use crate::retention_clock::RetentionClocks;
 use crate::shared::Shared;
 use crate::storage::{
-    Directory, ManifestFile, RestartRecord, create_damaged_manifest, is_copy_unfinished,
+    Directory, ManifestFile, RestartRecord, SpaceWait, create_damaged_manifest, is_copy_unfinished,
     load_storage, read_manifest, start_marker_thread, start_segment_threads,
 };
 use crate::{LogOptions, consensus, index, service};
@@ -71,9 +71,11 @@ pub async fn start_node_with_options(
     let listener = TcpListener::from_std(listener).map_err(|error| {
         Error::Unavailable(format!("cannot listen on {}: {error}", node.address))
     })?;
-    let directory = Directory { path: data_directory, database: cluster.database };
+    let mut directory = Directory::new(data_directory, cluster.database);
     let (manifest, foreign_incarnation) =
         open_manifest(&directory, cluster.get_incarnation(), create)?;
+    let stop = CancellationToken::new();
+    directory.space_wait = SpaceWait::new(stop.clone());
     let restart_record = shared_memory_path
         .map(|path| RestartRecord::open(&path, cluster.database))
         .unwrap_or_default();
@@ -125,7 +127,7 @@ pub async fn start_node_with_options(
         copy_holds: Default::default(),
         is_ingest_stopped: Default::default(),
         failure: Default::default(),
-        stop: Default::default(),
+        stop,
         threads: Default::default(),
     });
     shared.page_copies.add_nodes(&shared.cluster.nodes);

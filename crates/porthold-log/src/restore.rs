@@ -45,7 +45,7 @@ impl RestoredDisk {
     /// [`Error::Invalid`] unless they are a whole log of `database`.
     pub fn open(path: &Path, database: DatabaseId) -> Result<Self> {
         let refuse = |reason| Error::Invalid(format!("{} {reason}", path.display()));
-        let directory = Directory { path: path.into(), database };
+        let directory = Directory::new(path.into(), database);
         let manifest = read_manifest(&directory)?.ok_or_else(|| refuse("holds no log"))?;
         let storage = load_storage(directory.clone(), manifest.clone())?;
         if storage.manifest.get_contents().condition() != LogDiskCondition::Intact {

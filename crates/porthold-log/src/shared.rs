@@ -130,8 +130,21 @@ impl Shared {
     }
 
     pub fn accepts_entries(&self) -> bool {
-        !self.is_ingest_stopped.load(Ordering::Relaxed)
-            && !self.is_disk_full.load(Ordering::Relaxed)
+        !self.is_ingest_stopped.load(Ordering::Relaxed) && !self.lacks_space()
+    }
+
+    /// Returns whether the log has used up its reserve, or the disk has refused a write.
+    pub fn lacks_space(&self) -> bool {
+        self.is_disk_full.load(Ordering::Relaxed) || self.has_space_waiter()
+    }
+
+    /// Returns whether commits need every other log node. A waiting write can delay `is_disk_low`.
+    pub fn is_short_of_space(&self) -> bool {
+        self.is_disk_low.load(Ordering::Relaxed) || self.has_space_waiter()
+    }
+
+    fn has_space_waiter(&self) -> bool {
+        self.storage.get().is_some_and(|storage| storage.directory.space_wait.has_waiter())
     }
 
     /// Stops the node for good. After a failed fsync the kernel may have dropped the dirty pages,

@@ -97,7 +97,7 @@ pub(super) async fn encode_message(
         snapshot,
         sender_commit: sender.commit,
         has_steady_links: sender.has_steady_links,
-        is_disk_low: shared.is_disk_low.load(Ordering::Relaxed),
+        is_disk_low: shared.is_short_of_space(),
         committed_lsn,
         restore: shared.get_restore(),
         incarnation: shared.cluster.get_incarnation().0,

@@ -10,7 +10,7 @@ use porthold_net::retry_open;
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind};
 use porthold_server::{BackgroundWriter, remove_file_gradually};
 
-use super::Position;
+use super::{Position, SpaceWait};
 
 const SEGMENT_SUFFIX: &str = ".segment";
 const COMMIT_ID_SUFFIX: &str = ".ids";
@@ -19,6 +19,7 @@ const COMMIT_ID_SUFFIX: &str = ".ids";
 pub(crate) struct Directory {
     pub path: PathBuf,
     pub database: DatabaseId,
+    pub space_wait: SpaceWait,
 }
 
 /// Returns a function that adds the action and the path to an I/O error.
@@ -48,6 +49,11 @@ fn format_stem(file: &LogCommitIdFile) -> String {
 }
 
 impl Directory {
+    /// Returns one whose writes fail on a full disk.
+    pub fn new(path: PathBuf, database: DatabaseId) -> Self {
+        Self { path, database, space_wait: SpaceWait::default() }
+    }
+
     pub fn locate_manifest(&self) -> PathBuf {
         self.path.join("manifest")
     }
@@ -96,7 +102,7 @@ impl Directory {
     /// Creates the file that the next [`Self::replace_file`] fills, and returns its metadata.
     pub fn create_replacement(&self) -> Result<fs::Metadata> {
         let path = self.locate_replacement();
-        let file = retry_open(|| File::create(&path));
+        let file = self.space_wait.retry_write(|| retry_open(|| File::create(&path)));
         file.and_then(|file| file.metadata()).map_err(describe_io("create", &path))
     }
 
@@ -112,12 +118,16 @@ impl Directory {
     fn write_and_rename(&self, temporary_path: &Path, path: &Path, parts: &[&[u8]]) -> Result<()> {
         let write_file = || {
             let mut file = BackgroundWriter::new(retry_open(|| File::create(temporary_path))?);
-            parts.iter().try_for_each(|part| file.write_all(part))?;
-            file.flush()?;
-            file.get_ref().sync_data()?;
-            fs::rename(temporary_path, path)
+            let written = parts.iter().try_for_each(|part| file.write_all(part));
+            let synced =
+                written.and_then(|()| file.flush()).and_then(|()| file.get_ref().sync_data());
+            if synced.is_err() {
+                // Smaller writes can use the space meanwhile.
+                file.get_ref().set_len(0).ok();
+            }
+            synced.and_then(|()| fs::rename(temporary_path, path))
         };
-        write_file().map_err(describe_io("write", path))?;
+        self.space_wait.retry_write(write_file).map_err(describe_io("write", path))?;
         self.sync()
     }
 
@@ -153,7 +163,7 @@ impl Directory {
         let destination = self.path.with_extension(suffix);
         fs::rename(&self.path, &destination).map_err(describe_io("rename", &self.path))?;
         fs::create_dir(&self.path).map_err(describe_io("create", &self.path))?;
-        let parent = Self { path: self.path.with_file_name("."), database: self.database };
+        let parent = Self::new(self.path.with_file_name("."), self.database);
         parent.sync()?;
         Ok(destination)
     }

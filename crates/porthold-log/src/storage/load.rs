@@ -223,7 +223,7 @@ mod tests {
     #[test]
     fn a_read_error_is_no_torn_tail_although_the_marker_is_missing() {
         let temporary = tempfile::tempdir().unwrap();
-        let directory = Directory { path: temporary.path().into(), database: DatabaseId(1) };
+        let directory = Directory::new(temporary.path().into(), DatabaseId(1));
         // A directory opens, and then fails every read.
         fs::create_dir(directory.locate_segment(1)).unwrap();
         let start_position = Position::first_in(1).0;
@@ -239,7 +239,7 @@ mod tests {
         // The default temporary directory may be in memory.
         let executable = std::env::current_exe().unwrap();
         let temporary = tempfile::tempdir_in(executable.parent().unwrap()).unwrap();
-        let directory = Directory { path: temporary.path().into(), database: DatabaseId(1) };
+        let directory = Directory::new(temporary.path().into(), DatabaseId(1));
         let (start, path) = (Position::first_in(1), directory.locate_segment(1));
         let entry =
             Entry { index: 1, term: 1, data: vec![7; PAYLOAD_BYTES].into(), ..Entry::default() };

@@ -11,6 +11,7 @@ mod read;
 mod restart_record;
 mod rows;
 mod segment_files;
+mod space_wait;
 mod synced_marker;
 mod verify;
 mod writer;
@@ -36,6 +37,7 @@ pub(crate) use self::manifest::{
 pub(crate) use self::read::{MIN_SHARED_BYTES, ReadPlan, join_payloads};
 pub(crate) use self::restart_record::RestartRecord;
 pub(crate) use self::segment_files::start_segment_threads;
+pub(crate) use self::space_wait::SpaceWait;
 pub(crate) use self::synced_marker::{raise_synced_marker, start_marker_thread};
 pub(crate) use self::writer::{DiskWriter, WriteRequest};
 

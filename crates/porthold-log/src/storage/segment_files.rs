@@ -10,6 +10,7 @@ use porthold_core::Result;
 use porthold_net::retry_open;
 use porthold_server::BackgroundWriter;
 
+use super::space_wait::is_out_of_space;
 use super::{Position, Storage, describe_io};
 use crate::shared::Shared;
 
@@ -56,5 +57,9 @@ fn prepare_spare_segment(shared: &Shared, storage: &Storage) -> Result<()> {
         file.get_ref().sync_data()?;
         fs::rename(&partial_path, &path)
     };
-    fill_file().map_err(describe_io("write", &partial_path))
+    match fill_file() {
+        // The log needs no spare segment, and may need its space.
+        Err(error) if is_out_of_space(&error) => storage.directory.remove_file(&partial_path),
+        outcome => outcome.map_err(describe_io("write", &partial_path)),
+    }
 }

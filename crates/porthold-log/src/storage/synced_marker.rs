@@ -16,6 +16,7 @@ use porthold_net::retry_open;
 
 use super::directory::describe_io;
 use super::load::reject_foreign_file;
+use super::space_wait::is_out_of_space;
 use super::{Directory, Position};
 use crate::shared::Shared;
 
@@ -35,7 +36,11 @@ pub(crate) fn start_marker_thread(shared: &Arc<Shared>) {
         {
             let (path, started_at) = (storage.directory.locate_synced_marker(), Instant::now());
             let file = retry_open(|| File::open(&path));
-            file.and_then(|file| file.sync_data()).map_err(describe_io("fsync", &path))?;
+            match file.and_then(|file| file.sync_data()) {
+                // The file remains a lower bound, and the next append overwrites it.
+                Err(error) if is_out_of_space(&error) => {}
+                outcome => outcome.map_err(describe_io("fsync", &path))?,
+            }
             next_sync_at =
                 Instant::now() + (started_at.elapsed() * SYNC_PAUSE_FACTOR).min(MAX_SYNC_PAUSE);
         }
@@ -84,7 +89,8 @@ impl<'a> SyncedMarker<'a> {
 
     /// Records that every frame before `position` is durable.
     pub fn advance_to(&self, position: Position) -> Result<()> {
-        let outcome = self.file.write_all_at(&encode_marker(self.directory, position), 0);
+        let bytes = encode_marker(self.directory, position);
+        let outcome = self.directory.space_wait.retry_write(|| self.file.write_all_at(&bytes, 0));
         outcome.map_err(|error| describe_io("write", &self.directory.locate_synced_marker())(error))
     }
 }

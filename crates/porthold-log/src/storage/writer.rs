@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, mpsc};
 
+use bytes::Bytes;
 use porthold_core::{Error, Result};
 use porthold_net::retry_open;
 use porthold_protocol::wire::{LogDiskCondition, LogRestore};
@@ -84,10 +85,12 @@ struct SegmentOutput<'a> {
     marker: SyncedMarker<'a>,
     /// The segment of `end`, unless it has not been created.
     file: Option<Arc<File>>,
-    /// The end of the last frame. `buffer` holds the bytes just before it.
+    /// The end of the last frame. The bytes that are not yet synced end there.
     end: Position,
+    /// Those bytes, without `large_payloads`.
     buffer: Vec<u8>,
-    is_dirty: bool,
+    /// Each with the length of `buffer` that precedes it.
+    large_payloads: Vec<(usize, Bytes)>,
 }
 
 impl<'a> SegmentOutput<'a> {
@@ -104,7 +107,8 @@ impl<'a> SegmentOutput<'a> {
         storage.manifest.update(|_| Ok(()))?;
         let marker = SyncedMarker::create(directory, end)?;
         if let Some(file) = &file {
-            let truncated = file.set_len(end.get_offset()).and_then(|()| file.sync_all());
+            let truncate_file = || file.set_len(end.get_offset()).and_then(|()| file.sync_all());
+            let truncated = directory.space_wait.retry_write(truncate_file);
             truncated.map_err(describe_io("truncate", &path))?;
         }
         for segment in directory.list_segments()? {
@@ -117,7 +121,7 @@ impl<'a> SegmentOutput<'a> {
         storage.manifest.remove_obsolete_files()?;
         directory.sync()?;
         let file = file.map(Arc::new);
-        Ok(Self { storage, marker, file, end, buffer: Vec::new(), is_dirty: false })
+        Ok(Self { storage, marker, file, end, buffer: Vec::new(), large_payloads: Vec::new() })
     }
 
     fn write_request(&mut self, request: &WriteRequest) -> Result<()> {
@@ -143,13 +147,10 @@ impl<'a> SegmentOutput<'a> {
             let payload = &frame.entry.data;
             if payload.len() <= MAX_COPIED_BYTES {
                 self.buffer.extend_from_slice(payload);
-                self.end.0 += payload.len() as u64;
             } else {
-                self.flush()?;
-                self.end.0 += payload.len() as u64;
-                self.write_before_end(payload)?;
+                self.large_payloads.push((self.buffer.len(), payload.clone()));
             }
-            self.is_dirty = true;
+            self.end.0 += payload.len() as u64;
         }
         Ok(())
     }
@@ -188,7 +189,8 @@ impl<'a> SegmentOutput<'a> {
             }
             OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)
         };
-        let file = Arc::new(retry_open(open_file).map_err(describe_io("create", &path))?);
+        let file = directory.space_wait.retry_write(|| retry_open(open_file));
+        let file = Arc::new(file.map_err(describe_io("create", &path))?);
         directory.sync()?;
         let segment = SegmentFile::new(file.clone());
         self.storage.table.write().add_segment(position.get_segment(), segment);
@@ -197,25 +199,44 @@ impl<'a> SegmentOutput<'a> {
         Ok(())
     }
 
-    fn write_before_end(&self, bytes: &[u8]) -> Result<()> {
-        let offset = self.end.get_offset() - bytes.len() as u64;
-        self.use_file("write", |file| file.write_all_at(bytes, offset))
-    }
-
-    fn flush(&mut self) -> Result<()> {
-        self.write_before_end(&self.buffer)?;
-        self.buffer.clear();
-        Ok(())
+    /// Writes every byte that is not yet synced.
+    fn write_unsynced_bytes(&self, file: &File) -> io::Result<()> {
+        let payload_bytes: usize = self.large_payloads.iter().map(|(_, bytes)| bytes.len()).sum();
+        let mut offset = self.end.get_offset() - (self.buffer.len() + payload_bytes) as u64;
+        let mut write_part = |bytes: &[u8]| {
+            let outcome = file.write_all_at(bytes, offset);
+            offset += bytes.len() as u64;
+            outcome
+        };
+        let mut written_length = 0;
+        for (length, payload) in &self.large_payloads {
+            write_part(&self.buffer[written_length..*length])?;
+            write_part(payload)?;
+            written_length = *length;
+        }
+        write_part(&self.buffer[written_length..])
     }
 
     fn sync(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.is_dirty) {
-            self.flush()?;
-            self.use_file("fsync", File::sync_data)?;
-            self.marker.advance_to(self.end)?;
-            self.update_restart_record()?;
+        if self.buffer.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let directory = &self.storage.directory;
+        let file = self.file.as_ref().expect("a segment is open");
+        let mut action = "";
+        let outcome = directory.space_wait.retry_write(|| {
+            action = "write";
+            self.write_unsynced_bytes(file)?;
+            action = "fsync";
+            file.sync_data()
+        });
+        outcome.map_err(|error| {
+            describe_io(action, &directory.locate_segment(self.end.get_segment()))(error)
+        })?;
+        self.buffer.clear();
+        self.large_payloads.clear();
+        self.marker.advance_to(self.end)?;
+        self.update_restart_record()
     }
 
     fn update_restart_record(&self) -> Result<()> {
@@ -225,12 +246,5 @@ impl<'a> SegmentOutput<'a> {
             table.get_end_lsn(table.get_last_index())
         };
         restart_record.advance_to(&manifest.get_contents(), self.end, end_lsn)
-    }
-
-    fn use_file(&self, action: &str, call: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
-        call(self.file.as_ref().expect("a segment is open")).map_err(|error| {
-            let path = self.storage.directory.locate_segment(self.end.get_segment());
-            describe_io(action, &path)(error)
-        })
     }
 }

@@ -228,7 +228,7 @@ impl Driver<'_> {
         let mut low_flags = (reports
             .filter(|(instant, _)| instant.elapsed() < DISK_REPORT_LIFETIME))
         .map(|(_, is_low)| is_low)
-        .chain([self.shared.is_disk_low.load(Ordering::Relaxed)]);
+        .chain([self.shared.is_short_of_space()]);
         low_flags.clone().filter(|is_low| !is_low).count() < raft::majority(self.peers.len() + 1)
             && low_flags.any(|is_low| is_low)
     }
