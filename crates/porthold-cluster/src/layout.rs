@@ -127,9 +127,15 @@ impl Layout {
         remove_shared_memory(&locate_shared_memory(&directory, config.database, &node.name))
     }
 
-    /// Frees the shared memory of every node, and keeps the hot lists. All must be stopped.
+    /// Frees the computes' caches, and keeps their hot lists. All nodes must be stopped.
     pub(crate) fn free_shared_memory(&self, config: &ClusterConfig) -> Result<()> {
-        config.nodes.iter().try_for_each(|node| self.free_node_memory(config, node))
+        let mut computes = config.nodes.iter().filter(|node| node.role.is_compute());
+        computes.try_for_each(|node| self.free_node_memory(config, node))
+    }
+
+    /// Removes what lets two of the stopped log nodes start without the third.
+    pub(crate) fn remove_restart_records(&self, config: &ClusterConfig) -> Result<()> {
+        config.list_nodes(Role::Log).try_for_each(|node| self.free_node_memory(config, node))
     }
 }
 

@@ -73,6 +73,7 @@ pub async fn run_supervisor(
         children: BTreeMap::new(),
         ports: BTreeMap::new(),
         discarded_directories: Vec::new(),
+        has_lost_parent: false,
     };
     let result =
         supervisor.serve_requests(&get_socket_path(&lock)).await.describe("supervise", directory);
@@ -85,6 +86,9 @@ pub async fn run_supervisor(
     }
     supervisor.ports.clear();
     supervisor.layout.free_shared_memory(&supervisor.config)?;
+    if is_temporary || supervisor.has_lost_parent {
+        supervisor.layout.remove_restart_records(&supervisor.config)?;
+    }
     if is_temporary {
         supervisor.layout.remove_cluster(&supervisor.config)?;
     }
@@ -101,6 +105,8 @@ struct Supervisor {
     ports: BTreeMap<String, Reservations>,
     /// What the current request deletes once it has started its nodes.
     discarded_directories: Vec<PathBuf>,
+    /// Whether the cluster ends with the process that owns it, and so must leave no shared memory.
+    has_lost_parent: bool,
 }
 
 impl Supervisor {
@@ -123,7 +129,10 @@ impl Supervisor {
                 biased;
                 byte = parent.read_u8(), if is_attached => match byte {
                     Ok(_) => is_attached = false,
-                    Err(_) => return Ok(()),
+                    Err(_) => {
+                        self.has_lost_parent = true;
+                        return Ok(());
+                    }
                 },
                 _ = terminations.recv() => return Ok(()),
                 _ = child_exits.recv() => self.reap_children(),

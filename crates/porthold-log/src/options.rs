@@ -26,6 +26,10 @@ pub struct LogOptions {
     pub undated_id_retention: Duration,
     /// With less free disk space than this, the writer is asked to refuse commits.
     pub min_free_disk_bytes: u64,
+    /// Entries are refused while this many bytes wait for the disk, or for a majority.
+    pub max_backlog_bytes: u64,
+    /// A node whose disk takes this long over one write stops leading and stands for no election.
+    pub disk_stall_timeout: Duration,
     /// A follower stands for election after 1 to 1.5 times this long without a leader.
     pub election_timeout: Duration,
     /// If a majority of the log nodes has restarted, each waits up to this long after its start for
@@ -51,6 +55,8 @@ impl Default for LogOptions {
             searchable_dated_ids: SEARCHABLE_DATED_IDS,
             undated_id_retention: Duration::from_secs(24 * 3600),
             min_free_disk_bytes: 1 << 30,
+            max_backlog_bytes: 128 << 20,
+            disk_stall_timeout: Duration::from_secs(15),
             election_timeout: Duration::from_millis(400),
             observation_timeout: Duration::from_secs(3),
             waits_for_shards: true,

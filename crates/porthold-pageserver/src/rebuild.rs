@@ -1,6 +1,6 @@
 //! Copies the runs of a shard from one node to another.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryFutureExt;
@@ -20,6 +20,10 @@ use crate::store::{HistoryState, Run, RunExport, RunImport, Store};
 const CHUNK_BYTES: u64 = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 16;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// For the 1 to 4 MiB that one step verifies.
+const READ_TIMEOUT: Duration = Duration::from_secs(15);
+/// An index is verified in one step, whose timeout allows for this rate.
+const MIN_READ_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// Serves this node's runs. A transfer fails if the store needs the space of one that it has merged.
 pub(crate) struct RunSender(pub Arc<CurrentStore>);
@@ -41,10 +45,8 @@ impl RunTransfer for RunSender {
             (0..size_bytes).step_by(CHUNK_BYTES as usize).map(move |offset| (index, offset))
         });
         let export = store.start_export(runs);
-        let verification = is_verified.then(|| {
-            let (store, export) = (store.clone(), Arc::downgrade(&export));
-            Box::pin(run_blocking(move || verify_export(&store, &export, run_count)))
-        });
+        let verification =
+            is_verified.then(|| Box::pin(verify_export(store.clone(), export.clone(), run_count)));
         // An error ends the call, so no chunk follows a failed verification.
         let heartbeats = stream::try_unfold(verification, async |verification| {
             let Some(mut verification) = verification else { return Ok(None) };
@@ -69,20 +71,34 @@ impl RunTransfer for RunSender {
     }
 }
 
-/// Verifies the runs of `export` on the device, until the transfer is cancelled.
-fn verify_export(store: &Store, export: &Weak<RunExport>, run_count: usize) -> Result<()> {
-    let get_run = |index| {
-        let describe_cancelled = || Error::Unavailable("the transfer was cancelled".into());
-        export.upgrade().ok_or_else(describe_cancelled)?.get_run(index)
-    };
+/// Verifies the runs of `export` on the device. It fails if the disk stalls, since the heartbeats
+/// would otherwise keep the receiver from trying another copy.
+pub(crate) async fn verify_export(
+    store: Arc<Store>,
+    export: Arc<RunExport>,
+    run_count: usize,
+) -> Result<()> {
     for index in 0..run_count {
-        store.verify_index(&*get_run(index)?)?;
-        let (mut block, block_count) = (0, get_run(index)?.count_blocks());
+        let (store, run) = (store.clone(), export.get_run(index)?);
+        let block_count = run.count_blocks();
+        let index_time = Duration::from_secs(run.count_index_bytes() / MIN_READ_BYTES_PER_SECOND);
+        run_read(READ_TIMEOUT + index_time, move || store.verify_index(&run)).await?;
+        let mut block = 0;
         while block < block_count {
-            block = get_run(index)?.verify_blocks(block)?;
+            let run = export.get_run(index)?;
+            block = run_read(READ_TIMEOUT, move || run.verify_blocks(block)).await?;
         }
     }
     Ok(())
+}
+
+async fn run_read<T: Send + 'static>(
+    timeout: Duration,
+    read: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let describe_stall =
+        |_| Error::Unavailable(format!("a read of a copy's disk exceeded timeout={timeout:?}"));
+    tokio::time::timeout(timeout, run_blocking(read)).await.map_err(describe_stall)?
 }
 
 fn select_runs(store: &Store, request: &CopyRunsRequest) -> Result<Vec<Arc<Run>>> {

@@ -206,3 +206,34 @@ async fn hot_pages_and_wide_discards_stay_within_the_memory_bound() {
         }
     }
 }
+
+/// Checks the sizing rule of `docs/internals/log-storage.md`, in memory and in files.
+#[tokio::test]
+async fn index_of_hot_pages_takes_at_most_90_bytes_for_each_change() {
+    const CHANGE_COUNT: u64 = 5120;
+    // Folds are largest if changes spread over the page, and most frequent if they overlap.
+    let workloads = [(10, 100, 64), (10, 100, 5), (1, 32, 256), (1, 500, 1), (1700, 32, 3)];
+    for (page_count, patch_bytes, offset_count) in workloads {
+        for max_index_bytes in [usize::MAX, 0] {
+            let cluster = TestCluster::start_with(|cluster| {
+                cluster.options.index_run_bytes = 1 << 20;
+                cluster.options.max_index_bytes = max_index_bytes;
+            })
+            .await;
+            let mut history = History::open(&cluster.connect("primary")).await;
+            for number in 0..CHANGE_COUNT {
+                let offset = (number / page_count % offset_count) as usize * patch_bytes;
+                let patch = create_patch(offset, &vec![number as u8; patch_bytes]);
+                history.add_commit(&[], &[(PageId(number % page_count), patch)]);
+            }
+            history.commit_batch().await;
+            wait_until("the log is indexed", || {
+                cluster.get_metric(0, "log_indexed_lsn") == history.get_end_lsn().0
+                    && (max_index_bytes > 0 || cluster.get_metric(0, "log_index_files") > 0)
+            })
+            .await;
+            let bytes_per_change = cluster.get_metric(0, "log_index_bytes") / CHANGE_COUNT;
+            assert!(bytes_per_change <= 90, "bytes_per_change={bytes_per_change}");
+        }
+    }
+}

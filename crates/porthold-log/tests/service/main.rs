@@ -23,6 +23,7 @@ mod rejoin;
 mod restores;
 mod result_cache;
 mod shard_streams;
+mod slow_disks;
 mod slow_links;
 mod truncation;
 mod writing;

@@ -195,6 +195,11 @@ impl Run {
         self.index.block_keys.partition_point(|key| *key <= (page, lsn)).checked_sub(1)
     }
 
+    /// Returns the size of what follows the blocks in the file.
+    pub fn count_index_bytes(&self) -> u64 {
+        self.size_bytes.saturating_sub(self.index.get_blocks_end())
+    }
+
     pub fn mark_damaged(&self, cause: impl std::fmt::Display) -> Error {
         self.is_damaged.store(true, Relaxed);
         let RunIndex { start_lsn, end_lsn, .. } = self.index;

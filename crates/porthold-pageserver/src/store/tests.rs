@@ -776,6 +776,32 @@ fn the_space_of_a_merge_includes_the_versions_above_its_horizon() {
 }
 
 #[test]
+fn the_verification_of_an_export_fails_if_a_read_stalls() {
+    let mut fixture = Fixture::new();
+    fixture.write_three_runs();
+    let store = Arc::new(fixture.store);
+    let export = store.start_export(store.list_runs());
+    let verify_runs = || crate::rebuild::verify_export(store.clone(), export.clone(), 3);
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.max_blocking_threads(1).enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async {
+        assert_eq!(verify_runs().await, Ok(()));
+        // No read returns while this occupies the only thread.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        let mut verification = std::pin::pin!(verify_runs());
+        assert!(futures::poll!(&mut verification).is_pending());
+        tokio::time::advance(std::time::Duration::from_secs(16)).await;
+        tokio::task::yield_now().await;
+        let outcome = futures::poll!(verification);
+        assert!(
+            matches!(outcome, std::task::Poll::Ready(Err(Error::Unavailable(_)))),
+            "{outcome:?}"
+        );
+    });
+}
+
+#[test]
 fn a_rewrite_without_space_does_not_block_a_collection() {
     let mut fixture = Fixture::new();
     (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));

@@ -40,6 +40,7 @@ impl Drop for Workspace {
         for entry in std::fs::read_dir(&self.directory).unwrap().flatten() {
             let _ = self.build_command("down --dir").arg(entry.path()).output();
             remove_shared_memory(&entry.path());
+            remove_shared_memory(&entry.path().join("cluster.toml"));
             if std::thread::panicking() {
                 print_logs(&entry.path().join("logs"));
             }
@@ -47,7 +48,7 @@ impl Drop for Workspace {
     }
 }
 
-/// If `path` is a cluster file, removes the files that its separately started nodes left.
+/// If `path` is a cluster file, removes the files that its nodes left.
 fn remove_shared_memory(path: &Path) {
     let is_toml = path.extension().is_some_and(|extension| extension == "toml");
     let Some(Ok(config)) = is_toml.then(|| ClusterConfig::load(path)) else {

@@ -21,14 +21,21 @@ fn start_foreground(workspace: &Workspace) -> Process {
     up
 }
 
+/// Asserts that only the nodes `names` have a file in `/dev/shm`, and that it takes one page at most.
 #[track_caller]
-fn assert_no_shared_memory(workspace: &Workspace) {
+fn assert_shared_memory(workspace: &Workspace, names: &[&str]) {
     let database = porthold_cluster::Cluster::open_local(workspace.locate("porthold-data"))
         .unwrap()
         .config()
         .database;
-    let mut files = fs::read_dir("/dev/shm").into_iter().flatten().flatten();
-    assert!(!files.any(|file| file.file_name().to_string_lossy().contains(&database.to_string())));
+    let mut files = Vec::from_iter(fs::read_dir("/dev/shm").into_iter().flatten().flatten());
+    files.retain(|file| file.file_name().to_string_lossy().contains(&database.to_string()));
+    files.sort_by_key(fs::DirEntry::file_name);
+    assert_eq!(files.len(), names.len(), "files={files:?}");
+    for (file, name) in files.iter().zip(names) {
+        assert!(file.file_name().to_string_lossy().ends_with(name), "file={file:?}");
+        assert!(file.metadata().unwrap().len() <= 4096, "file={file:?}");
+    }
 }
 
 #[test]
@@ -50,7 +57,7 @@ fn serves_on_return_and_keeps_data_and_addresses_across_down() {
             .all(|node| node["state"] == "stopped" && node["pid"].is_null())
     );
     wait_until(|| list_processes(&workspace).is_empty());
-    assert_no_shared_memory(&workspace);
+    assert_shared_memory(&workspace, &["log-0", "log-1", "log-2"]);
     for path in ["porthold-data", "porthold-data/cluster.toml", "porthold-data/log-0/identity"] {
         assert_eq!(
             workspace.locate(path).metadata().unwrap().permissions().mode() & 0o77,
@@ -83,7 +90,7 @@ fn leaves_no_process_or_shared_memory_after_up_is_killed() {
     let mut up = start_foreground(&workspace);
     up.0.kill().unwrap();
     wait_until(|| list_processes(&workspace).is_empty());
-    assert_no_shared_memory(&workspace);
+    assert_shared_memory(&workspace, &[]);
 }
 
 #[test]

@@ -37,9 +37,13 @@ impl LinkHealth {
         let sample = f64::from(self.silent_ticks > period_ticks + election_ticks.div_ceil(8));
         self.stalled_share +=
             (sample - self.stalled_share) / (WINDOW_TIMEOUTS * election_ticks) as f64;
-        if self.silent_ticks > DOWN_TIMEOUTS * election_ticks {
+        if self.is_down(election_ticks) {
             self.stalled_share = MAX_STALLED_SHARE;
         }
+    }
+
+    pub fn is_down(&self, election_ticks: usize) -> bool {
+        self.silent_ticks > DOWN_TIMEOUTS * election_ticks
     }
 
     /// Returns whether the other node is up, and the link stalls often.

@@ -1,5 +1,6 @@
 //! The task that drives the Raft library. It does no I/O and never touches a payload's bytes.
 
+mod candidacy;
 mod disk_backlog;
 mod link_health;
 mod ready;
@@ -17,6 +18,7 @@ use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
+use self::candidacy::Candidacy;
 use self::disk_backlog::DiskBacklog;
 use self::link_health::{LinkHealth, Resignation};
 use self::ready::PendingWrite;
@@ -32,13 +34,7 @@ use crate::storage::{DiskWriter, PinnedSnapshot, Storage};
 
 const TICK: Duration = Duration::from_millis(20);
 const HEARTBEAT_TICKS: usize = 2;
-/// A candidate's timeout doubles at most this often, which lets a voter take 6 s to save its vote.
-const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 const MAX_MESSAGES_IN_FLIGHT: usize = 64;
-/// Entries are refused while this many bytes wait for the disk, or for a majority.
-const MAX_BACKLOG_BYTES: u64 = 128 << 20;
-/// A node whose disk takes this long over one write stops leading and stands for no election.
-const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a peer's report of its disk space counts.
 const DISK_REPORT_LIFETIME: Duration = Duration::from_secs(1);
@@ -80,8 +76,7 @@ struct Driver<'a> {
     disk_backlog: DiskBacklog,
     /// The term and the vote that were last submitted to the disk.
     saved_vote: (u64, u64),
-    /// The terms in which this node has been a candidate since it last knew a leader.
-    candidacy_count: u32,
+    candidacy: Candidacy,
     /// The contents of the snapshot that the library has accepted and not yet handed back.
     snapshot: Option<PinnedSnapshot>,
     leader: Option<Leader>,
@@ -138,7 +133,7 @@ pub(crate) async fn run_driver(
         shared,
         storage,
         saved_vote: (raft.raft.term, raft.raft.vote),
-        candidacy_count: 0,
+        candidacy: Candidacy::default(),
         raft,
         disk,
         peers: peers.collect(),
@@ -211,15 +206,16 @@ impl Driver<'_> {
         let table = self.storage.table.read();
         let uncommitted_bytes =
             table.count_payload_bytes(table.get_committed().index + 1..table.get_last_index() + 1);
-        self.unwritten_bytes < MAX_BACKLOG_BYTES
-            && (self.leader.is_none() || uncommitted_bytes < MAX_BACKLOG_BYTES)
+        let max_bytes = self.shared.options.max_backlog_bytes;
+        self.unwritten_bytes < max_bytes && (self.leader.is_none() || uncommitted_bytes < max_bytes)
     }
 
     fn can_lead(&self) -> bool {
         let oldest_write = self.pending_writes.front();
+        let stall_timeout = self.shared.options.disk_stall_timeout;
         self.shared.accepts_entries()
             && !self.resignation.is_abstaining(self.tick_count / self.raft.raft.election_timeout())
-            && oldest_write.is_none_or(|write| write.submitted_at.elapsed() < DISK_STALL_TIMEOUT)
+            && oldest_write.is_none_or(|write| write.submitted_at.elapsed() < stall_timeout)
     }
 
     /// Returns whether a disk is low, and the reachable nodes with room are no majority.
@@ -266,7 +262,7 @@ impl Driver<'_> {
             |id: &u64| raft.prs().get(*id).is_some_and(|progress| progress.matched == last_index);
         // The others must be a majority by themselves.
         let is_bottleneck = self.leader.is_some()
-            && self.unwritten_bytes >= MAX_BACKLOG_BYTES
+            && self.unwritten_bytes >= self.shared.options.max_backlog_bytes
             && self.peers.len() >= 2
             && self.peers.keys().all(has_whole_log);
         self.disk_backlog.advance_tick(is_bottleneck);
@@ -284,11 +280,24 @@ impl Driver<'_> {
     /// disks of the candidate and of a voter, so it would never finish within a fixed timeout.
     fn should_advance_timer(&self) -> bool {
         let raft = &self.raft.raft;
-        let doubling_count = self.candidacy_count.saturating_sub(1).min(MAX_TIMEOUT_DOUBLINGS);
-        let tick_stride = if raft.state == StateRole::Candidate { 1 << doubling_count } else { 1 };
+        let is_running = |id| !self.peers[&id].stream_health.is_down(raft.election_timeout());
+        let tick_stride = match raft.state {
+            StateRole::Candidate => self.candidacy.compute_tick_stride(raft.term, is_running),
+            _ => 1,
+        };
         raft.leader_id != INVALID_ID
             || (self.tick_count.is_multiple_of(tick_stride)
                 && self.pending_writes.iter().all(|write| !write.has_vote))
+    }
+
+    fn repeat_vote_requests(&mut self) {
+        let raft = &self.raft.raft;
+        if raft.state == StateRole::Candidate
+            && self.tick_count.is_multiple_of(raft.election_timeout())
+        {
+            let requests = self.candidacy.list_open_requests(raft.term).cloned().collect();
+            self.send_messages(requests);
+        }
     }
 
     fn handle_tick(&mut self) {
@@ -303,8 +312,9 @@ impl Driver<'_> {
             self.raft.tick();
         }
         if self.raft.raft.leader_id != INVALID_ID {
-            self.candidacy_count = 0;
+            self.candidacy.term_count = 0;
         }
+        self.repeat_vote_requests();
         self.shared.applied_index.store(self.raft.raft.raft_log.applied, Ordering::Relaxed);
         let (term, state) = (self.raft.raft.term, self.raft.raft.state);
         if state != StateRole::Follower && !self.can_lead() {
@@ -414,6 +424,7 @@ impl Driver<'_> {
                 message.commit
             )));
         }
+        self.candidacy.record_received_message(&message);
         self.step_message(message);
         if let Some(snapshot) = snapshot {
             let accepted_index = self.raft.snap().map(|accepted| accepted.get_metadata().index);

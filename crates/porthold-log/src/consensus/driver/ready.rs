@@ -28,7 +28,7 @@ impl Driver<'_> {
         if self.saved_vote != (term, vote) {
             self.saved_vote = (term, vote);
             request.vote = Some(self.saved_vote);
-            self.candidacy_count += u32::from(vote == self.shared.id);
+            self.candidacy.term_count += u32::from(vote == self.shared.id);
         }
         {
             let mut table = self.storage.table.write();
@@ -109,11 +109,12 @@ impl Driver<'_> {
         (index > self.raft.raft.raft_log.applied).then_some(index)
     }
 
-    fn send_messages(&mut self, messages: Vec<Message>) {
+    pub(super) fn send_messages(&mut self, messages: Vec<Message>) {
         for message in messages {
             if message.msg_type == MessageType::MsgRequestPreVote && !self.can_lead() {
                 continue;
             }
+            self.candidacy.record_sent_message(&message);
             let payload_bytes = self.storage.table.read().measure_payloads(&message.entries);
             let has_steady_links = (self.peers.iter())
                 .all(|(id, peer)| *id == message.to || peer.stream_health.is_steady());

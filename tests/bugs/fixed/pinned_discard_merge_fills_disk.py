@@ -5,7 +5,7 @@ and a pin between the discards keeps the second. The estimate is 0, and the outp
 With --control, the second range is not discarded. The output has the same size, and the merge is refused.
 """
 
-# trigger: depends on timing
+import glob
 import os
 import time
 
@@ -24,10 +24,19 @@ with cluster.Cluster("--replicas", 0, "--retention", "2s", "--set", "max_stalene
             status = os.statvfs(path)
             return status.f_bavail * status.f_frsize // MIB
 
+        def has_finished_merges(lsn):
+            def has_partial_file():
+                return glob.glob(f"{path}/data/*.partial")
+
+            is_expired = pages_support.get_metric(nodes, "page-0", "horizon_lsn") >= lsn
+            return is_expired and cluster.wait_until(has_partial_file, 3) is None
+
         pages_support.write_pages(nodes, FIRST_MIB * 128, SECOND_MIB * 128, 1)
         lsn = pages_support.write_pages(nodes, 0, FIRST_MIB * 128, 1)
         assert pages_support.wait_until_durable(nodes, nodes.pages, lsn)
         time.sleep(12)
+        # An earlier merge must not take or return space after the disk is filled.
+        assert cluster.wait_until(lambda: has_finished_merges(lsn), 180) is not None, "merges continue"
         with open(f"{path}/ballast", "wb") as file:
             os.posix_fallocate(file.fileno(), 0, (measure_free_mib() - FREE_MIB) * MIB)
         lsn = pages_support.commit_operations(nodes, "DISCARD", 0, FIRST_MIB * 128)
