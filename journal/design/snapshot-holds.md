@@ -23,8 +23,10 @@ The reply has that minimum, and the primary keeps the horizon at or below it.
 
 - **The limit is the log's.** It raises the minimum to a commit that is `max_snapshot_age` old, by a clock whose running time is saved in the
   manifest. A clock in the primary would start again with each process, so frequent restarts would lift the limit.
-- **A hold is not durable.** Losing one gives `TOOOLD`, never another page. A new primary reads the holds from the leader. Under a new
-  leader, the primary keeps the old leader's minimum for one more period, in which live readers renew theirs. If both restart together, the horizon can pass a reader.
+- **A hold is not durable.** Losing one gives `TOOOLD`, never another page. A new primary reads the holds from the leader.
+- **Holds outlive the leader.** Its heartbeats carry the entries with their remaining times, and every node saves them in its manifest. That time passes only on a leader,
+  so neither an outage shortens a hold nor frequent elections renew one. A new leader that held its whole horizon for one period would stop collection under frequent restarts.
+  For leaders of 0.5.0, the primary also keeps the old leader's minimum for one more period.
 - **A short read pays two stores,** to its connection's slot. A thread scans the slots every 250 ms, and holds only an LSN that it has seen twice.
   It exits with the last connection, and a forked child starts its own. So `retention` must be over about 1 s.
 - **An expired read must not hide the others.** The thread holds the oldest LSN that is not `TOOOLD`.

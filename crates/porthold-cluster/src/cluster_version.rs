@@ -24,6 +24,8 @@ use crate::{Cluster, Error, NodeReport, Result};
 /// The body is the version, as a little-endian `u32`. No release may change this layout.
 const VERSION_FORMAT: FileFormat = FileFormat { magic: *b"PHLDVERS", version: 1 };
 pub(crate) const VERSION_FILE: &str = "cluster-version";
+/// The interval doubles from this, since a new log records its version just after it starts.
+const FIRST_FOLLOW_INTERVAL: Duration = Duration::from_millis(125);
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
 /// A node notices that a peer has exited only with its next heartbeats.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -102,6 +104,7 @@ fn check_version(version: u32) -> Result<()> {
 /// Waits until a log node has a higher cluster version that this build speaks, and returns it. So a node
 /// that is new, or that missed the end of an upgrade, follows by itself.
 pub async fn wait_for_cluster_version(config: &ClusterConfig, credentials: &Credentials) -> u32 {
+    let mut interval = FIRST_FOLLOW_INTERVAL;
     while get_cluster_version() < PROTOCOL_VERSIONS.max {
         for node in config.list_nodes(Role::Log) {
             let status = call_admin(
@@ -119,7 +122,8 @@ pub async fn wait_for_cluster_version(config: &ClusterConfig, credentials: &Cred
                 return build.cluster_version;
             }
         }
-        sleep(FOLLOW_INTERVAL).await;
+        sleep(interval).await;
+        interval = FOLLOW_INTERVAL.min(2 * interval);
     }
     std::future::pending().await
 }

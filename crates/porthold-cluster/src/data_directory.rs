@@ -64,8 +64,6 @@ pub struct DataDirectory {
     needs_rebuild: bool,
     durability: Durability,
     version_record: Arc<VersionRecord>,
-    /// The lowest cluster version to start with.
-    initial_version: u32,
     _lock: File,
 }
 
@@ -128,11 +126,8 @@ impl DataDirectory {
         let path = std::path::absolute(path).describe("resolve", path)?;
         let shared_memory_path = locate_shared_memory(&path, database, name);
         let needs_rebuild = !has_data && !create && !node.role.is_compute();
-        // A new database has no earlier release to return to. The other roles follow its log nodes.
-        let is_new_log = create && node.role == Role::Log;
         Ok(Self {
             version_record: VersionRecord::load(&path, database, durability)?.into(),
-            initial_version: if is_new_log { PROTOCOL_VERSIONS.max } else { PROTOCOL_VERSIONS.min },
             path,
             shared_memory_path,
             identity,
@@ -254,7 +249,7 @@ impl DataDirectory {
             write_file_with(&path, &self.identity, true, self.durability)?;
         }
         // A node must start on a full disk, since only it can free the space.
-        if let Err(error) = self.version_record.raise_version(self.initial_version) {
+        if let Err(error) = self.version_record.raise_version(PROTOCOL_VERSIONS.min) {
             tracing::warn!(%error, "cannot record the cluster version until the next start");
         }
         match self.durability {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{Error, Lsn, Result};
+use crate::{EpochId, Error, Lineage, LogPosition, Lsn, Result};
 
 /// JavaScript numbers are exact up to 2^53. A restore leaves at least 1 TiB of log below that.
 pub const MAX_ABOVE_LSN: Lsn = Lsn((1 << 53) - (1 << 40));
@@ -55,6 +55,8 @@ impl LsnGap {
 pub struct LsnGaps {
     gaps: Arc<[LsnGap]>,
     min_page_lsn: Lsn,
+    /// The end of each epoch that has records above a gap's `restored_lsn`, and before that gap.
+    unconfirmed_ends: Arc<[LogPosition]>,
 }
 
 impl LsnGaps {
@@ -78,6 +80,28 @@ impl LsnGaps {
     #[must_use]
     pub fn with_min_page_lsn(self, min_page_lsn: Lsn) -> Self {
         Self { min_page_lsn, ..self }
+    }
+
+    /// Returns these gaps with the `epochs` of the records that a restore kept unconfirmed, which end
+    /// at its `after_lsn`.
+    #[must_use]
+    pub fn with_unconfirmed_epochs(self, epochs: &Lineage, after_lsn: Lsn) -> Self {
+        let epochs = epochs.keep_through(after_lsn).list_epochs();
+        let end_lsns = epochs.iter().skip(1).map(|epoch| epoch.after_lsn).chain([after_lsn]);
+        let ends = (epochs.iter().zip(end_lsns))
+            .filter(|(epoch, _)| epoch.id != EpochId(0))
+            .map(|(epoch, lsn)| LogPosition { epoch_id: epoch.id, lsn });
+        Self {
+            unconfirmed_ends: self.unconfirmed_ends.iter().copied().chain(ends).collect(),
+            ..self
+        }
+    }
+
+    /// Returns whether a restore may have dropped the records up to `position`. It needs no lineage.
+    pub fn may_be_lost(&self, position: LogPosition) -> bool {
+        let is_kept =
+            |end: &LogPosition| end.epoch_id == position.epoch_id && position.lsn <= end.lsn;
+        self.check_restored(position.lsn).is_err() && !self.unconfirmed_ends.iter().any(is_kept)
     }
 
     /// Checks that `lsn` names a version of the pages, as for `AT`, a pin or `CHECKLSN`.
@@ -125,7 +149,7 @@ impl LsnGaps {
 impl FromIterator<LsnGap> for LsnGaps {
     /// Collects gaps that ascend and do not overlap.
     fn from_iter<T: IntoIterator<Item = LsnGap>>(gaps: T) -> Self {
-        Self { gaps: gaps.into_iter().collect(), min_page_lsn: Lsn(0) }
+        Self { gaps: gaps.into_iter().collect(), ..Self::default() }
     }
 }
 
@@ -153,6 +177,21 @@ mod tests {
             for end in 0..50 {
                 let expected = (lsn + 1..=end).filter(|lsn| !is_skipped(lsn)).count() as u64;
                 assert_eq!(gaps.count_log_bytes(Lsn(lsn), Lsn(end)), expected, "({lsn}, {end}]");
+            }
+        }
+    }
+
+    #[test]
+    fn an_unconfirmed_position_is_kept_only_within_an_epoch_of_the_restored_copy() {
+        let epochs = [(0, 7), (15, 8), (40, 9)]
+            .map(|(lsn, id)| crate::EpochStart { after_lsn: Lsn(lsn), id: EpochId(id) });
+        let gap = LsnGap { after_lsn: Lsn(20), restored_lsn: Lsn(10), through_lsn: Lsn(40) };
+        let gaps =
+            LsnGaps::from_iter([gap]).with_unconfirmed_epochs(&Lineage::from_iter(epochs), Lsn(20));
+        for (id, last_kept_lsn) in [(5, 10), (7, 15), (8, 20), (9, 10)] {
+            for lsn in 1..=40 {
+                let position = LogPosition { epoch_id: EpochId(id), lsn: Lsn(lsn) };
+                assert_eq!(gaps.may_be_lost(position), lsn > last_kept_lsn, "{position:?}");
             }
         }
     }

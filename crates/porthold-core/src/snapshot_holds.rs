@@ -40,7 +40,22 @@ impl SnapshotHolds {
         self.entries.front().map(|(lsn, _)| *lsn)
     }
 
+    /// Returns each hold that has not expired, with its remaining time. Both ascend.
+    pub fn list_holds(&mut self) -> impl Iterator<Item = (Lsn, Duration)> {
+        self.remove_expired_entries();
+        let now = Instant::now();
+        self.entries.iter().map(move |(lsn, expiry)| (*lsn, *expiry - now))
+    }
+
     fn remove_expired_entries(&mut self) {
         while self.entries.pop_front_if(|(_, expiry)| *expiry <= Instant::now()).is_some() {}
+    }
+}
+
+impl FromIterator<(Lsn, Duration)> for SnapshotHolds {
+    /// Continues the result of [`Self::list_holds`].
+    fn from_iter<T: IntoIterator<Item = (Lsn, Duration)>>(holds: T) -> Self {
+        let now = Instant::now();
+        Self { entries: holds.into_iter().map(|(lsn, remaining)| (lsn, now + remaining)).collect() }
     }
 }

@@ -15,6 +15,7 @@ mod node;
 mod observations;
 mod options;
 mod page_copies;
+mod replicated_holds;
 mod restore;
 mod retention_clock;
 mod service;
@@ -22,7 +23,7 @@ mod shared;
 mod storage;
 
 pub use node::{start_node, start_node_with_options};
-pub use options::LogOptions;
+pub use options::{CreationObserver, LogOptions};
 pub use restore::RestoredDisk;
 #[doc(hidden)]
 pub use storage::fuzz_file_parsers;

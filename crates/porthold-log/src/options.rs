@@ -1,5 +1,6 @@
 //! The sizes and intervals of a log node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use porthold_core::{REMEMBERED_COMMIT_IDS, SEARCHABLE_DATED_IDS, WallClock};
@@ -41,6 +42,14 @@ pub struct LogOptions {
     pub maintenance_interval: Duration,
     /// The source of the time that the leader reports to the writer. No retention period reads it.
     pub wall_clock: WallClock,
+    /// Is told if the node is about to start a new database.
+    pub creation_observer: Option<Arc<dyn CreationObserver>>,
+}
+
+/// Learns that the log has no history. `create` does not show that: it may be given to a lost disk.
+pub trait CreationObserver: std::fmt::Debug + Send + Sync {
+    /// Runs before the node's first vote, and perhaps more than once. It may block.
+    fn observe_creation(&self);
 }
 
 impl Default for LogOptions {
@@ -62,6 +71,7 @@ impl Default for LogOptions {
             waits_for_shards: true,
             maintenance_interval: Duration::from_millis(250),
             wall_clock: WallClock::default(),
+            creation_observer: None,
         }
     }
 }

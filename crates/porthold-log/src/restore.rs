@@ -10,7 +10,8 @@
 
 use std::path::Path;
 
-use porthold_core::{DatabaseId, Error, Incarnation, LogStatus, Lsn, Result};
+use porthold_core::{DatabaseId, Error, Incarnation, Lineage, LogStatus, Lsn, Result};
+use porthold_protocol::log_codec::encode_epochs;
 use porthold_protocol::wire::{
     LogDiskCondition, LogGap, LogManifest, LogMarkedTail, LogRestoreMark, LogWriterClaim,
 };
@@ -172,12 +173,22 @@ fn describe_tail(manifest: &LogManifest, table: &EntryTable) -> LogMarkedTail {
 }
 
 /// Returns the claim of the epoch that adds `gap`, unless the log of `view` has it.
-pub(crate) fn create_restore_claim(gap: &LogGap, view: &View) -> Option<LogWriterClaim> {
+pub(crate) fn create_restore_claim(
+    gap: &LogGap,
+    view: &View,
+    lineage: &Lineage,
+) -> Option<LogWriterClaim> {
+    /// Every client receives each gap. A disk's unconfirmed records are those of its last seconds.
+    const MAX_UNCONFIRMED_EPOCHS: usize = 16;
+    let unconfirmed_lsn = gap.confirmed_lsn.filter(|lsn| *lsn < view.committed.end_lsn);
+    let epochs = unconfirmed_lsn.map(|lsn| lineage.keep_from(Lsn(lsn + 1)));
+    let unconfirmed_epochs =
+        encode_epochs(&epochs.unwrap_or_default().keep_last(MAX_UNCONFIRMED_EPOCHS));
     let mut used_ids = view.committed.get_gaps().iter().flat_map(|gap| &gap.mark_ids);
     (!used_ids.any(|id| gap.mark_ids.contains(id))).then(|| LogWriterClaim {
         epoch: view.get_epoch() + 1,
         epoch_id: rand::random_range(1..=u64::MAX),
-        gap: Some(gap.clone()),
+        gap: Some(LogGap { unconfirmed_epochs, ..gap.clone() }),
         expected_end_lsn: None,
         // The last writer may still serve the original of this copy at that address.
         address: None,

@@ -11,6 +11,7 @@ use porthold_protocol::wire::LogRetentionSamples;
 use porthold_protocol::wire::log_retention_samples::Sample;
 
 use crate::LogOptions;
+use crate::replicated_holds::ReplicatedHolds;
 
 /// Bounds the number of samples, and so the resolution.
 const SAMPLES_PER_PERIOD: u32 = 64;
@@ -24,6 +25,7 @@ pub(crate) struct RetentionClocks {
     pub held: RetentionClock,
     /// The end of the newest archive file, over `undated_id_retention`.
     pub archived: RetentionClock,
+    pub holds: ReplicatedHolds,
 }
 
 impl RetentionClocks {
@@ -37,6 +39,7 @@ impl RetentionClocks {
             committed: create_clock(settings.retention),
             held: create_clock(settings.max_snapshot_age),
             archived: create_clock(options.undated_id_retention),
+            holds: ReplicatedHolds::Paused(Vec::new()),
         }
     }
 
@@ -46,6 +49,7 @@ impl RetentionClocks {
             committed: self.committed.list_ages().map(encode_sample).collect(),
             held: self.held.list_ages().map(encode_sample).collect(),
             archived: self.archived.list_ages().map(encode_sample).collect(),
+            holds: self.holds.encode(),
         }
     }
 
@@ -55,6 +59,7 @@ impl RetentionClocks {
         self.committed.merge_ages(samples.committed.iter().map(decode_sample));
         self.held.merge_ages(samples.held.iter().map(decode_sample));
         self.archived.merge_ages(samples.archived.iter().map(decode_sample));
+        self.holds.merge_holds(&samples.holds);
     }
 }
 

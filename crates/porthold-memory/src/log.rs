@@ -208,7 +208,11 @@ impl MemoryLog {
             let (after_lsn, epoch) = (state.history.end_lsn(), Epoch(state.history.epoch.0 + 1));
             let through_lsn = above_lsn.max(after_lsn);
             let gap = LsnGap { after_lsn, restored_lsn: after_lsn.min(confirmed_lsn), through_lsn };
-            let gaps = state.lineage.gaps().as_slice().iter().copied().chain([gap]).collect();
+            let gaps = state.lineage.gaps().as_slice().iter().copied().chain([gap]);
+            let mut gaps = porthold_core::LsnGaps::from_iter(gaps);
+            if confirmed_lsn < after_lsn {
+                gaps = gaps.with_unconfirmed_epochs(&state.lineage, after_lsn);
+            }
             state.lineage = state.lineage.clone().with_gaps(gaps);
             let skipped_count = through_lsn.0 - after_lsn.0;
             state.append_record(|output| encode_epoch_after_gap(output, epoch, skipped_count));

@@ -97,8 +97,8 @@ async fn verify_history(shared: &Shared, store: &Store) -> Result<LogStatus> {
     let outcome = read_status(shared, position.lsn).await.and_then(|status| {
         let lineage = shared.log.get_lineage();
         // The log forgets old epochs, and keeps every gap.
-        let is_lost = lineage.locate(position.lsn).is_none()
-            && lineage.gaps().check_restored(position.lsn).is_err();
+        let is_lost =
+            lineage.locate(position.lsn).is_none() && lineage.gaps().may_be_lost(position);
         if status.end_lsn < position.lsn || lineage.contradicts(position) || is_lost {
             return Err(Error::Diverged(format!(
                 "this node has other records at or below lsn={}",

@@ -316,7 +316,10 @@ pub fn decode_gaps(gaps: &[LogGap]) -> LsnGaps {
     };
     let import = gaps.iter().rfind(|gap| gap.changes_all_pages);
     let min_page_lsn = import.map_or(0, |gap| gap.through_lsn.saturating_add(1));
-    LsnGaps::from_iter(gaps.iter().map(decode_gap)).with_min_page_lsn(Lsn(min_page_lsn))
+    let decoded = LsnGaps::from_iter(gaps.iter().map(decode_gap));
+    gaps.iter().fold(decoded.with_min_page_lsn(Lsn(min_page_lsn)), |decoded, gap| {
+        decoded.with_unconfirmed_epochs(&decode_epochs(&gap.unconfirmed_epochs), Lsn(gap.after_lsn))
+    })
 }
 
 /// Encodes a page set.

@@ -1,7 +1,9 @@
-# A relayed candidate drops holds after a change of log leader (open)
+# A change of the log's leader and of the primary dropped holds
 
 - **Found by:** A tester of the fix for holds behind relays.
-- **Symptom:** With seven replicas, the log's leader restarts and a promotion follows before the hold's next renewal. The held LSN then gets `TOOOLD` within its `retention`.
-- **Cause:** A new leader has no holds. A compute bridges that with `inherited_holds`, which only a direct status fills, and a relay's child gets none.
-- **Fix:** Not tried. A new leader could report its current horizon as held for one `retention`.
-- **Test:** `tests/bugs/open/promote_after_log_restart_drops_hold.py`.
+- **Symptom:** With seven replicas, the log's leader restarted and a promotion followed before the hold's next renewal. The held LSN then got `TOOOLD` within its `retention`.
+  So did a long read if the log and the primary restarted together.
+- **Cause:** A new leader had no holds. Only a compute that had the old leader's status bridged that, and neither a relay's child nor a new process has one.
+- **Fix:** The log [replicates and saves its holds](../../design/snapshot-holds.md#the-design). A hold that began in the last 2 s before every log node crashes can still be lost.
+- **Test:** `the_next_leader_continues_the_holds` and `holds_outlive_a_restart_of_every_node` in `porthold-log`, and `tests/bugs/fixed/promote_after_log_restart_drops_hold.py`.
+- **Cost:** While a read holds an LSN, each heartbeat and the manifest have up to 18 more entries of about 12 bytes. Release 0.5.0 ignores both fields.

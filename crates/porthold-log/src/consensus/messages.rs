@@ -103,6 +103,9 @@ pub(super) async fn encode_message(
         incarnation: shared.cluster.get_incarnation().0,
         ..RaftMessage::default()
     };
+    if header.kind == MessageType::MsgHeartbeat as i32 {
+        header.holds = shared.retention_clocks.lock().holds.encode();
+    }
     shared.flow_control.annotate_message(&mut header);
     Ok((header, payload))
 }

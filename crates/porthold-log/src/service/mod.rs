@@ -20,8 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use porthold_core::{Error, Lsn, Result, Shard, SnapshotHolds};
+use porthold_core::{Error, Lsn, Result, Shard};
 use porthold_net::{MemoryAccount, require_write_access};
 use porthold_protocol::log_codec::PacketReader;
 use porthold_protocol::wire::log_peer_server::LogPeerServer;
@@ -54,7 +53,6 @@ struct LogService {
     congestion: Arc<congestion::Congestion>,
     presence: Arc<WriterPresence>,
     shards: Arc<ShardLiveness>,
-    holds: Arc<Mutex<SnapshotHolds>>,
     call_forwarder: Arc<forward::CallForwarder>,
     report_forwarder: Arc<forward::ReportForwarder>,
 }
@@ -65,7 +63,6 @@ pub(crate) fn create_routes(shared: &Arc<Shared>) -> Routes {
         congestion: Arc::default(),
         presence: Arc::default(),
         shards: Arc::default(),
-        holds: Arc::default(),
         call_forwarder: Default::default(),
         report_forwarder: Default::default(),
     };
@@ -208,13 +205,9 @@ impl LogService {
     /// Adds a request's `held_lsn`, and returns that of its reply.
     fn update_holds(&self, held_lsn: Option<u64>) -> Option<u64> {
         let settings = &self.shared.cluster.settings;
-        let mut holds = self.holds.lock();
-        if let Some(lsn) = held_lsn {
-            holds.add_hold(Lsn(lsn), settings.retention);
-        }
-        let lsn = holds.find_held_lsn()?;
-        let clock = &self.shared.retention_clocks.lock().held;
-        Some(lsn.max(clock.find_lsn_older_than(settings.max_snapshot_age)).0)
+        let mut clocks = self.shared.retention_clocks.lock();
+        let lsn = clocks.holds.renew_hold(held_lsn.map(Lsn), settings.retention)?;
+        Some(lsn.max(clocks.held.find_lsn_older_than(settings.max_snapshot_age)).0)
     }
 
     async fn serve_statuses(

@@ -6,6 +6,7 @@ mod commit_ids;
 mod dated_ids;
 mod failover;
 mod history;
+mod holds;
 mod id_backups;
 mod incarnations;
 mod index_files;

@@ -88,9 +88,7 @@ async fn a_copy_with_lost_records_of_a_forgotten_epoch_fails() {
     assert_eq!(restart_copy_after_restore(1, 1).await, NodeState::Failed);
 }
 
-/// A known issue: see `journal/bugs/page-service/forgotten-epoch-fails-page-copy.md`.
 #[tokio::test]
-#[should_panic(expected = "the intact copy has state=Failed")]
 async fn a_copy_with_unconfirmed_records_of_a_forgotten_epoch_rebuilds() {
     let state = restart_copy_after_restore(1, 2).await;
     assert!(state == NodeState::Running, "the intact copy has state={state:?}");

@@ -14,11 +14,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use porthold_cache::SharedMemoryConfig;
-use porthold_cluster::{DataDirectory, RebuildMarker};
+use porthold_cluster::{DataDirectory, RebuildMarker, VersionRecord};
 use porthold_config::{ClusterConfig, Injection, NodeConfig, Role};
 use porthold_core::PAGE_SIZE;
+use porthold_log::{CreationObserver, LogOptions};
 use porthold_net::{Credentials, DescriptorBudget, RELOAD_INTERVAL, Transport, Workers};
 use porthold_protocol::NodeState;
+use porthold_protocol::version::PROTOCOL_VERSIONS;
 use porthold_server::{Node, NodeContext};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tokio::runtime::Builder;
@@ -149,8 +151,9 @@ async fn serve_node(
         ?budget,
         "starting"
     );
+    let start = start_role(context, version_record.clone());
     // The role's own tasks run on the first worker. This thread keeps the admin port and signals.
-    let role = transport.workers().list_runtimes()[0].spawn(start_role(context)).await??;
+    let role = transport.workers().list_runtimes()[0].spawn(start).await??;
     if let Some(marker) = rebuild_marker {
         tokio::spawn(remove_marker_once_running(marker, role.clone()));
     }
@@ -192,10 +195,29 @@ fn start_credentials_reloader(credentials: Credentials) -> std::io::Result<()> {
     std::thread::Builder::new().name("credentials".into()).spawn(reload_files).map(drop)
 }
 
-async fn start_role(context: NodeContext) -> porthold_core::Result<Arc<dyn Node>> {
+/// A new database has no earlier release to return to. The other nodes follow its log's version.
+#[derive(Debug)]
+struct NewLogFinalizer(Arc<VersionRecord>);
+
+impl CreationObserver for NewLogFinalizer {
+    fn observe_creation(&self) {
+        if let Err(error) = self.0.raise_version(PROTOCOL_VERSIONS.max) {
+            tracing::warn!(%error, "cannot record the cluster version of the new log");
+        }
+    }
+}
+
+async fn start_role(
+    context: NodeContext,
+    version_record: Arc<VersionRecord>,
+) -> porthold_core::Result<Arc<dyn Node>> {
     match context.node.role {
         Role::Primary | Role::Replica => porthold_compute_node::start_node(context).await,
-        Role::Log => porthold_log::start_node(context).await,
+        Role::Log => {
+            let finalizer = Arc::new(NewLogFinalizer(version_record));
+            let options = LogOptions { creation_observer: Some(finalizer), ..Default::default() };
+            porthold_log::start_node_with_options(context, options).await
+        }
         Role::Page => porthold_pageserver::start_node(context).await,
     }
 }

@@ -27,6 +27,7 @@ use super::peer_link::PeerLink;
 use super::raft_storage::RaftStorage;
 use super::sequencer::Sequencer;
 use super::{ConsensusHandle, Event, Leadership, View};
+use crate::replicated_holds::ReplicatedHolds;
 use crate::restore::create_restore_claim;
 use crate::service::HEARTBEAT_INTERVAL;
 use crate::shared::Shared;
@@ -440,6 +441,9 @@ impl Driver<'_> {
             *self.shared.current_at.lock() = Some(now);
         } else if header.term == raft.term && header.from == raft.leader_id {
             self.leader_commit.get_or_insert((header.sender_commit, now));
+            if header.kind == MessageType::MsgHeartbeat as i32 {
+                self.shared.retention_clocks.lock().holds = ReplicatedHolds::Paused(header.holds);
+            }
         }
         Ok(())
     }
@@ -479,8 +483,10 @@ impl Driver<'_> {
     /// Returns whether the log of this leader, which has committed in its term, still lacks the gap
     /// of a marked restore (invariant 15). If so, it proposes the gap, once in each term.
     fn propose_missing_restore(&mut self, view: &View) -> bool {
-        let gap = self.restore_gap.as_ref();
-        let Some(claim) = gap.and_then(|gap| create_restore_claim(gap, view)) else {
+        let claim = self.restore_gap.as_ref().and_then(|gap| {
+            create_restore_claim(gap, view, self.storage.table.read().get_lineage())
+        });
+        let Some(claim) = claim else {
             self.restore_gap = None;
             return false;
         };
@@ -522,6 +528,9 @@ impl Driver<'_> {
                 leader.leadership.changed_at = Instant::now();
             }
             view.leadership = Some(leader.leadership);
+        }
+        if view.leadership != self.view.borrow().leadership {
+            self.shared.retention_clocks.lock().holds.set_leading(view.leadership.is_some());
         }
         if view != *self.view.borrow() {
             self.view.send_replace(view);

@@ -232,6 +232,14 @@ async fn try_recover(
     for samples in plan.peers.iter().flat_map(|peer| &peer.retention_samples) {
         shared.retention_clocks.lock().merge_samples(samples);
     }
+    if let Some(observer) = shared.options.creation_observer.clone().filter(|_| plan.term == 0) {
+        shared
+            .run_blocking(move |_, _| {
+                observer.observe_creation();
+                Ok(())
+            })
+            .await?;
+    }
     let start_id = announce_start(shared, &stubs, &plan).await?;
 
     shared.term.store(plan.term, Ordering::SeqCst);
