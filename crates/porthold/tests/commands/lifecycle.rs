@@ -30,10 +30,10 @@ fn assert_shared_memory(workspace: &Workspace, names: &[&str]) {
         .database;
     let mut files = Vec::from_iter(fs::read_dir("/dev/shm").into_iter().flatten().flatten());
     files.retain(|file| file.file_name().to_string_lossy().contains(&database.to_string()));
-    files.sort_by_key(fs::DirEntry::file_name);
     assert_eq!(files.len(), names.len(), "files={files:?}");
-    for (file, name) in files.iter().zip(names) {
-        assert!(file.file_name().to_string_lossy().ends_with(name), "file={file:?}");
+    for file in files {
+        let is_expected = |name: &&str| file.file_name().to_string_lossy().ends_with(name);
+        assert!(names.iter().any(is_expected), "file={file:?}");
         assert!(file.metadata().unwrap().len() <= 4096, "file={file:?}");
     }
 }
