@@ -17,7 +17,9 @@ pub use client::{
     Client, ClientOptions, ClientStatistics, Commit, CommitCall, ForwardedReply, LateReply,
     NodeAddress, NodeStatus, PageSlice, Pages, Query, Session, Slice,
 };
-pub use log_client::{LogClient, RoundClient};
+pub use log_client::{
+    LogClient, ReceivedBatch, RoundClient, SpillFile, SpillFileFactory, SpilledBatch,
+};
 pub use page_client::PageClient;
 pub use page_reads::ReadClient;
 pub use porthold_core::{Deadline, Error, Lsn, PageId, format_lsn_id};

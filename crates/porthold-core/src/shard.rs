@@ -64,7 +64,7 @@ impl<'a> ShardEntry<'a> {
     }
 
     /// Removes the first entry of `rest`, and returns it with its LSN.
-    fn split_first(rest: &mut &'a [u8], previous_lsn: Lsn) -> Option<(Lsn, Self)> {
+    pub fn split_first(rest: &mut &'a [u8], previous_lsn: Lsn) -> Option<(Lsn, Self)> {
         let mut read_field = || decode_varint(rest).ok();
         let (header, first) = (read_field()?, read_field()?);
         let entry = match header & ((1 << KIND_BITS) - 1) {

@@ -2,16 +2,19 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use porthold_client::{ReceivedBatch, SpilledBatch};
 use porthold_core::{Error, Lsn, Result, Shard, ShardBatch};
 use porthold_server::run_in_time_slices;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::state::Shared;
+use crate::state::{Shared, run_blocking};
 use crate::store::{Applied, Store};
 
 /// A batch up to this size takes about 100 us, and is applied without a hand-over to a thread.
@@ -82,10 +85,19 @@ impl Follower {
         }
     }
 
-    async fn follow_subscription(&mut self) -> Result<Infallible> {
+    fn subscribe_shard(&self) -> BoxStream<'static, Result<ReceivedBatch>> {
         let shard = Shard { index: self.shared.shard, count: self.shared.cluster.shard_count };
-        let start_lsn = self.store.get_progress().applied_lsn;
-        let mut batches = self.shared.log.subscribe_shard(start_lsn, shard);
+        let (store, start_lsn) = (self.store.clone(), self.store.get_progress().applied_lsn);
+        let Some(client) = &self.shared.log_client else {
+            let batches = self.shared.log.subscribe_shard(start_lsn, shard);
+            return batches.map_ok(ReceivedBatch::Memory).boxed();
+        };
+        let create_file = move |size_bytes| store.create_spill_file(size_bytes);
+        client.subscribe_shard_with_files(start_lsn, shard, Arc::new(create_file))
+    }
+
+    async fn follow_subscription(&mut self) -> Result<Infallible> {
+        let mut batches = self.subscribe_shard();
         let mut horizon_interval = tokio::time::interval(HORIZON_INTERVAL);
         horizon_interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -94,19 +106,53 @@ impl Follower {
                 _ = horizon_interval.tick() => self.raise_horizon(),
                 batch = batches.next(), if !self.store.exceeds_memory_limit() => {
                     let ended = || Error::Unavailable("the subscription ended".into());
-                    self.apply_batch(batch.ok_or_else(ended)??).await?;
+                    match batch.ok_or_else(ended)?? {
+                        ReceivedBatch::Memory(batch) => self.apply_batch(batch).await?,
+                        ReceivedBatch::Spilled(batch) => self.apply_spilled_batch(batch).await?,
+                    }
                 }
             }
+        }
+    }
+
+    /// Writes `batch` as a run. If that fails or lag is injected, it takes the path through memory.
+    async fn apply_spilled_batch(&mut self, batch: SpilledBatch) -> Result<()> {
+        self.store.follow_lineage(self.shared.log.get_lineage())?;
+        self.wait_for_room().await;
+        let is_following = *self.shared.ingest_mode.lock() == IngestMode::Follow;
+        let store = self.store.clone();
+        let write_run = move || {
+            let outcome =
+                is_following.then(|| run_in_time_slices(|| store.apply_spilled_batch(&batch)));
+            match outcome {
+                Some(Ok(applied)) => return Ok(ControlFlow::Break(applied)),
+                Some(Err(error)) => tracing::warn!(%error, "cannot write a large batch as a run"),
+                None => {}
+            }
+            batch.load_batch().map(ControlFlow::Continue)
+        };
+        match run_blocking(write_run).await? {
+            ControlFlow::Continue(batch) => self.apply_batch(batch).await,
+            ControlFlow::Break(applied) => {
+                self.shared.publish_progress();
+                self.shared.run_flushed.notify_one();
+                self.defer_horizon(applied);
+                Ok(())
+            }
+        }
+    }
+
+    async fn wait_for_room(&mut self) {
+        while !self.store.has_room() {
+            sleep(BACKPRESSURE_INTERVAL).await;
+            self.raise_horizon();
         }
     }
 
     async fn apply_batch(&mut self, mut batch: ShardBatch) -> Result<()> {
         self.store.follow_lineage(self.shared.log.get_lineage())?;
         loop {
-            while !self.store.has_room() {
-                sleep(BACKPRESSURE_INTERVAL).await;
-                self.raise_horizon();
-            }
+            self.wait_for_room().await;
             let mode = *self.shared.ingest_mode.lock();
             let limit_lsn = match mode {
                 IngestMode::Follow => Lsn(u64::MAX),
@@ -137,11 +183,15 @@ impl Follower {
         }
         let applied = applied?;
         batch.skip_through(applied.lsn);
+        self.defer_horizon(applied);
+        Ok(())
+    }
+
+    fn defer_horizon(&mut self, applied: Applied) {
         if let Some(horizon) = applied.horizon {
             self.pending_horizons
                 .defer_horizon(horizon, self.shared.cluster.settings.max_staleness);
         }
-        Ok(())
     }
 
     async fn apply_on_thread(&self, batch: ShardBatch, limit_lsn: Lsn) -> Result<Applied> {

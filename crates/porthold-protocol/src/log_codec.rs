@@ -238,6 +238,18 @@ impl<Header: Message + Default> PacketReader<Header> {
         self.partial.as_ref().map_or(0, |(_, payload, _)| payload.len())
     }
 
+    /// Returns the payload length of a packet that is not complete, or 0.
+    pub fn get_expected_bytes(&self) -> usize {
+        self.partial.as_ref().map_or(0, |(.., length)| *length)
+    }
+
+    /// Removes the payload so far from a packet that is not complete, which then has only the rest.
+    pub fn take_partial_payload(&mut self) -> Bytes {
+        let Some((_, payload, length)) = &mut self.partial else { return Bytes::new() };
+        *length -= payload.len();
+        std::mem::take(payload).freeze()
+    }
+
     /// Reads one packet, however long that takes. Cancel safe.
     pub async fn wait_for_packet(&mut self) -> Result<Packet<Header>> {
         loop {

@@ -9,6 +9,7 @@ mod nodes;
 mod observation;
 mod repeated_calls;
 mod round_client;
+mod spill;
 mod subscription;
 mod transfers;
 mod writer;
@@ -32,6 +33,7 @@ use tokio::task::JoinSet;
 
 use self::nodes::Nodes;
 pub use self::round_client::RoundClient;
+pub use self::spill::{ReceivedBatch, SpillFile, SpillFileFactory, SpilledBatch};
 use crate::PageClient;
 use crate::page_reads::{HistoryCheck, ReadClient};
 use porthold_net::Transport;
@@ -144,6 +146,18 @@ impl LogClient {
     /// of a later or an independent one show nothing about the log.
     pub fn set_run_incarnation(&self, incarnation: Incarnation) {
         self.nodes.observation.set_run_incarnation(incarnation);
+    }
+
+    /// As [`LogService::subscribe_shard`], but a batch of over 1 MiB goes to a file if `create_file`
+    /// returns one.
+    pub fn subscribe_shard_with_files(
+        &self,
+        start_lsn: Lsn,
+        shard: Shard,
+        create_file: SpillFileFactory,
+    ) -> BoxStream<'static, Result<ReceivedBatch>> {
+        subscription::subscribe_shard_with_files(self.nodes.clone(), start_lsn, shard, create_file)
+            .boxed()
     }
 
     /// Sets whether the page node that this client reports for serves reads.

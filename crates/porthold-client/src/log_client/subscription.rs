@@ -19,6 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use super::call::{create_request, describe_lost_stream};
 use super::nodes::{Counter, Nodes, create_failover};
+use super::spill::{
+    ReceivedBatch, SpillFile, SpillFileFactory, SpillPolicy, SpilledBatch, Spiller,
+};
 
 /// A node sends its records, and then a heartbeat, within 10 ms.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -29,6 +32,9 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(80);
 /// The most batches that the injected stream delay holds.
 const MAX_DELAYED_BATCHES: usize = 256;
 
+/// A packet, and the file that has its whole payload, if any does.
+type ReceivedPacket = (Packet<LogInterval>, Option<SpillFile>);
+
 /// Streams the records after `start_lsn`. HTTP/2 flow control bounds what is buffered.
 pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item = Result<LogBatch>> {
     let position = Arc::new(AtomicU64::new(start_lsn.0));
@@ -36,8 +42,8 @@ pub(super) fn subscribe(nodes: Arc<Nodes>, start_lsn: Lsn) -> impl Stream<Item =
     positions.retain(|position| position.strong_count() > 0);
     positions.push(Arc::downgrade(&position));
     drop(positions);
-    stream_intervals(nodes, None, start_lsn).map(move |packet| {
-        let (start_lsn, (LogInterval { after_lsn, through_lsn, .. }, bytes)) = packet?;
+    stream_intervals(nodes, None, None, start_lsn).map(move |packet| {
+        let (start_lsn, ((LogInterval { after_lsn, through_lsn, .. }, bytes), _)) = packet?;
         if through_lsn - after_lsn != count_skipped_lsns(&bytes) + bytes.len() as u64 {
             let length = bytes.len();
             return Err(Error::Corrupt(format!("({after_lsn}, {through_lsn}] has {length} bytes")));
@@ -53,13 +59,34 @@ pub(super) fn subscribe_shard(
     start_lsn: Lsn,
     shard: Shard,
 ) -> impl Stream<Item = Result<ShardBatch>> {
-    stream_intervals(nodes, Some(shard), start_lsn).map(|packet| {
-        let (position, (interval, bytes)) = packet?;
-        let mut batch =
-            ShardBatch::decode(Lsn(interval.after_lsn), Lsn(interval.through_lsn), bytes)?;
-        batch.skip_through(position);
-        Ok(batch)
+    stream_intervals(nodes, Some(shard), None, start_lsn).map(|packet| {
+        let (position, (packet, _)) = packet?;
+        decode_shard_batch(position, packet)
     })
+}
+
+pub(super) fn subscribe_shard_with_files(
+    nodes: Arc<Nodes>,
+    start_lsn: Lsn,
+    shard: Shard,
+    create_file: SpillFileFactory,
+) -> impl Stream<Item = Result<ReceivedBatch>> {
+    let policy = Some(SpillPolicy::new(create_file));
+    stream_intervals(nodes, Some(shard), policy, start_lsn).map(|packet| match packet? {
+        (position, (packet, None)) => {
+            decode_shard_batch(position, packet).map(ReceivedBatch::Memory)
+        }
+        (after_lsn, ((interval, _), Some(file))) => {
+            let (base_lsn, through_lsn) = (Lsn(interval.after_lsn), Lsn(interval.through_lsn));
+            Ok(ReceivedBatch::Spilled(SpilledBatch { base_lsn, after_lsn, through_lsn, file }))
+        }
+    })
+}
+
+fn decode_shard_batch(position: Lsn, (interval, bytes): Packet<LogInterval>) -> Result<ShardBatch> {
+    let mut batch = ShardBatch::decode(Lsn(interval.after_lsn), Lsn(interval.through_lsn), bytes)?;
+    batch.skip_through(position);
+    Ok(batch)
 }
 
 /// Streams the packets of every record, or of `shard`, each with the position that it continues,
@@ -67,9 +94,10 @@ pub(super) fn subscribe_shard(
 fn stream_intervals(
     nodes: Arc<Nodes>,
     shard: Option<Shard>,
+    spill_policy: Option<Arc<SpillPolicy>>,
     start_lsn: Lsn,
-) -> impl Stream<Item = Result<(Lsn, Packet<LogInterval>)>> {
-    let sources = LogNodes { nodes: nodes.clone(), shard, busy_lsn: Arc::default() };
+) -> impl Stream<Item = Result<(Lsn, ReceivedPacket)>> {
+    let sources = LogNodes { nodes: nodes.clone(), shard, spill_policy, busy_lsn: Arc::default() };
     let names = nodes.cluster.list_nodes(Role::Log).map(|node| &node.name);
     let failover = create_failover(names, &nodes.transport, &nodes.addresses);
     let delay = Delay::new(nodes.cluster.injection.log_stream_delay);
@@ -132,12 +160,13 @@ impl DemandSender {
 struct LogNodes {
     nodes: Arc<Nodes>,
     shard: Option<Shard>,
+    spill_policy: Option<Arc<SpillPolicy>>,
     /// The end of the last records, or 0 if a heartbeat has followed them.
     busy_lsn: Arc<AtomicU64>,
 }
 
 impl Sources for LogNodes {
-    type Batch = Packet<LogInterval>;
+    type Batch = ReceivedPacket;
     type Handle = mpsc::WeakSender<Packet<LogRequest>>;
     const HAS_HEARTBEATS: bool = true;
 
@@ -161,14 +190,17 @@ impl Sources for LogNodes {
         let kept_until = Instant::now() + CONGESTED_LEADER_DELAY;
         let handle = call.requests.downgrade();
         let mut reporter = ProgressReporter::new(call.requests);
+        let mut spiller = Spiller::new(self.spill_policy.clone());
         let stream = try_stream! {
             nodes.observe_lineage(first.lineage).await?;
             loop {
                 let read_at = Instant::now();
                 let fragment = call.replies.read_fragment().await.map_err(describe_lost_stream)?;
                 let Some((mut interval, bytes)) = fragment else {
-                    let received_lsn = Lsn(position.0 + call.replies.count_partial_bytes() as u64);
+                    let partial_bytes = spiller.count_spilled_bytes() + call.replies.count_partial_bytes() as u64;
+                    let received_lsn = Lsn(position.0 + partial_bytes);
                     reporter.record_fragment(received_lsn, read_at);
+                    spiller.spill_partial_packet(&mut call.replies).await?;
                     yield (received_lsn, None);
                     continue;
                 };
@@ -176,7 +208,8 @@ impl Sources for LogNodes {
                 if after_lsn > position.0 {
                     Err(Error::Corrupt(format!("after_lsn={after_lsn} is above lsn={position}")))?;
                 }
-                nodes.counters.add(Counter::SubscriptionBytes, bytes.len() as u64);
+                nodes.counters.add(Counter::SubscriptionBytes, spiller.count_spilled_bytes() + bytes.len() as u64);
+                let file = spiller.finish_packet(&bytes).await?;
                 nodes.observe_leader(leader_id);
                 // A heartbeat does not show that its position is committed.
                 let end_lsn = Lsn(if after_lsn == through_lsn { 0 } else { through_lsn });
@@ -190,7 +223,7 @@ impl Sources for LogNodes {
                     nodes.fetch_epoch_id(position.max(Lsn(1))).await?;
                     position = end_lsn;
                 }
-                yield (position, is_new.then_some((interval, bytes)));
+                yield (position, is_new.then_some(((interval, bytes), file)));
                 if nodes.is_leader(index) && nodes.is_congested() && Instant::now() > kept_until {
                     Err(Error::Unavailable("the leader is congested".into()))?;
                 }

@@ -1,7 +1,10 @@
 //! The subscriptions of page nodes, which carry one shard's changes.
 
+use std::sync::Arc;
+
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use porthold_client::ReceivedBatch;
 use porthold_core::metrics::Registry;
 use porthold_core::{
     Error, LogBatch, LogService, Lsn, PageId, PageRange, Record, Result, Retention, Shard,
@@ -144,4 +147,29 @@ async fn large_entry_reaches_each_shard_without_a_copy_in_the_cache() {
     }
     let split_bytes = cluster.get_metric(0, "log_shard_split_bytes_total");
     assert!(split_bytes < 1 << 20, "split_bytes={split_bytes}");
+}
+
+#[tokio::test]
+async fn a_large_batch_arrives_in_a_file_or_in_memory_if_that_fails() {
+    let cluster = TestCluster::start().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let start_lsn = history.get_end_lsn();
+    let create_change = |page| (PageId(page), create_patch(0, &[page as u8; 8000]));
+    history.add_commit(&[], &Vec::from_iter((0..450).map(create_change)));
+    history.commit_batch().await;
+    let bytes = history.bytes[start_lsn.0 as usize..].to_vec().into();
+    let expected = ShardBatch::split_log(&LogBatch { start_lsn, bytes }, 1).unwrap().remove(0);
+    for is_writable in [true, false] {
+        let create_file = move |_| match is_writable {
+            true => tempfile::tempfile().ok(),
+            false => std::fs::File::options().write(true).open("/dev/full").ok(),
+        };
+        let (log, shard) = (cluster.connect("page-0"), Shard { index: 0, count: 1 });
+        let mut stream = log.subscribe_shard_with_files(start_lsn, shard, Arc::new(create_file));
+        let actual = match timeout(TIMEOUT, stream.try_next()).await.unwrap().unwrap().unwrap() {
+            ReceivedBatch::Spilled(batch) => (true, batch.load_batch().unwrap()),
+            ReceivedBatch::Memory(batch) => (false, batch),
+        };
+        assert!(actual == (is_writable, expected.clone()), "is_writable={is_writable}");
+    }
 }

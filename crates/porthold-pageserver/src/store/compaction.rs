@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use porthold_core::{Error, LogPosition, Lsn, Result};
 use porthold_server::remove_file_gradually;
 
+use super::memtable::{Memtable, MemtableBuffers};
 use super::merge::{
     MergePolicy, RunSummary, choose_merge, estimate_discarded_bytes, merge_entries,
 };
@@ -277,7 +278,7 @@ impl Store {
 
     /// Makes a written run durable, and replaces the layers of its interval with it. Returns the
     /// files to remove.
-    fn install_run(&self, writer: RunWriter<'_>) -> Result<Vec<PathBuf>> {
+    pub(super) fn install_run(&self, writer: RunWriter<'_>) -> Result<Vec<PathBuf>> {
         let (mut file, index) = writer.finish()?;
         file.sync()?;
         let RunIndex { start_lsn, end_lsn, .. } = index;
@@ -293,6 +294,10 @@ impl Store {
         let old_runs: Vec<_> = layers.runs.splice(first..end, [run]).collect();
         let flushed_count = layers.memtables.partition_point(|frozen| frozen.start_lsn < end_lsn);
         let old_memtables: Vec<_> = layers.memtables.drain(..flushed_count).collect();
+        // The run of a spilled batch replaces the active memtable, which is empty.
+        if layers.memtables.is_empty() {
+            layers.memtables.push(Arc::new(Memtable::new(end_lsn, MemtableBuffers::default())));
+        }
         drop(current);
         let mut retired_paths = self.directory.retire_superseded(&self.list_runs());
         retired_paths.extend(replaced_path);

@@ -213,6 +213,10 @@ impl Directory {
         Ok(PendingFile { directory: self, writer, size_bytes: 0, synced_bytes: 0 })
     }
 
+    pub fn create_unnamed_file(&self) -> io::Result<File> {
+        tempfile::tempfile_in(&self.path)
+    }
+
     fn load_run(&self, file: File, listed: &ListedFile) -> Result<Run> {
         let run = Run::load(file, self.identity)?;
         if self.locate_run(&run.index) != listed.path.with_extension(RUN_EXTENSION) {

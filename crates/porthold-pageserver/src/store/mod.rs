@@ -20,6 +20,7 @@ mod reserve;
 mod run;
 mod run_index;
 mod run_writer;
+mod spilled_batch;
 #[cfg(test)]
 mod tests;
 
@@ -300,17 +301,7 @@ impl Store {
         let layers = self.layers.read().clone();
         let memtable = layers.get_active();
         let mut applied = Applied { lsn: memtable.get_end_lsn(), horizon: None };
-        if batch.after_lsn() != applied.lsn {
-            let text = format!("batch starts at {}, expected {}", batch.after_lsn(), applied.lsn);
-            return Err(Error::Corrupt(text));
-        }
-        if self.detached_end.is_some_and(|end| end.lsn > applied.lsn) {
-            check_required_ends(&layers.runs, &layers.lineage, batch.through_lsn()).map_err(
-                |lsn| {
-                    Error::Diverged(format!("this node's runs require other records at lsn={lsn}"))
-                },
-            )?;
-        }
+        self.check_next_batch(&layers, batch.after_lsn(), batch.through_lsn())?;
         let shared_batch = is_large.then_some(batch);
         let (mut entries, mut complete_lsn) = (Vec::new(), applied.lsn);
         for (lsn, entry) in batch.entries().take_while(|(lsn, _)| *lsn <= limit_lsn) {
@@ -337,6 +328,21 @@ impl Store {
             self.freeze_active();
         }
         Ok(applied)
+    }
+
+    /// Fails unless the records in `(after_lsn, through_lsn]` continue `layers`.
+    fn check_next_batch(&self, layers: &Layers, after_lsn: Lsn, through_lsn: Lsn) -> Result<()> {
+        let applied_lsn = layers.get_active().get_end_lsn();
+        if after_lsn != applied_lsn {
+            let text = format!("batch starts at {after_lsn}, expected {applied_lsn}");
+            return Err(Error::Corrupt(text));
+        }
+        if self.detached_end.is_some_and(|end| end.lsn > applied_lsn) {
+            check_required_ends(&layers.runs, &layers.lineage, through_lsn).map_err(|lsn| {
+                Error::Diverged(format!("this node's runs require other records at lsn={lsn}"))
+            })?;
+        }
+        Ok(())
     }
 
     /// Refuses reads below `horizon`, which is applied, and lets merges fold their versions.

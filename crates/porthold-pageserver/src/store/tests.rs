@@ -801,6 +801,71 @@ fn the_verification_of_an_export_fails_if_a_read_stalls() {
     });
 }
 
+/// Returns the fixture's log after `base_lsn` as a batch in `file`, which continues the store.
+fn spill_log(fixture: &Fixture, base_lsn: Lsn, file: fs::File) -> porthold_client::SpilledBatch {
+    let records = fixture.log.read_records(base_lsn, fixture.log.end_lsn());
+    let batch = ShardBatch::split_log(&records, 1).unwrap().remove(0);
+    let (_, through_lsn, bytes) = batch.into_encoded();
+    let mut file = porthold_client::SpillFile::new(file);
+    bytes.chunks(50_001).for_each(|part| file.append_part(part).unwrap());
+    let after_lsn = fixture.store.get_progress().applied_lsn;
+    porthold_client::SpilledBatch { base_lsn, after_lsn, through_lsn, file }
+}
+
+/// Returns a store whose log has 300 more commits than its one run and one memtable.
+fn create_lagging_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    let flushed_lsn = fixture.commit(&[], &[(1, 0, b"flushed")]);
+    fixture.store.flush().unwrap();
+    let applied_lsn = fixture.commit(&[], &[(2, 0, b"applied")]);
+    for index in 0..300 {
+        let discards = Vec::from_iter(
+            (index % 7 == 0).then_some(PageRange { first: PageId(index % 5), count: 2 }),
+        );
+        let bytes = vec![index as u8; 1 + index as usize * 811 % 8000];
+        let pages = [index * 5 % MODEL_PAGES, (index * 5 + 4) % MODEL_PAGES];
+        fixture.commit(&discards, &pages.map(|page| (page, index as usize % 100, &bytes[..])));
+    }
+    fixture.reopen();
+    let records = fixture.log.read_records(flushed_lsn, applied_lsn);
+    let batch = ShardBatch::split_log(&records, 1).unwrap().remove(0);
+    fixture.store.apply_batch(&batch, Lsn(u64::MAX)).unwrap();
+    fixture
+}
+
+#[test]
+fn a_spilled_batch_becomes_a_run_with_every_version() {
+    let mut fixture = create_lagging_fixture();
+    let batch = spill_log(&fixture, Lsn(0), tempfile::tempfile().unwrap());
+    assert_eq!(fixture.store.apply_spilled_batch(&batch).unwrap().lsn, fixture.log.end_lsn());
+    assert_eq!(fixture.store.get_progress().durable_lsn, fixture.log.end_lsn());
+    fixture.check_versions();
+    fixture.commit(&[], &[(1, 0, b"later")]);
+    fixture.store.flush().unwrap();
+    fixture.reopen();
+    fixture.check_versions();
+}
+
+#[test]
+fn a_spilled_batch_without_space_for_a_run_is_applied_from_memory() {
+    let fixture = create_lagging_fixture();
+    let batch = spill_log(&fixture, Lsn(0), tempfile::tempfile().unwrap());
+    *fixture.store.directory.capacity_bytes.lock() = Some(batch.file.count_bytes());
+    assert!(matches!(fixture.store.apply_spilled_batch(&batch), Err(Error::Unavailable(_))));
+    fixture.store.apply_batch(&batch.load_batch().unwrap(), Lsn(u64::MAX)).unwrap();
+    fixture.check_versions();
+}
+
+#[test]
+fn a_damaged_spilled_batch_is_not_applied() {
+    let (fixture, file) = (create_lagging_fixture(), tempfile::tempfile().unwrap());
+    let batch = spill_log(&fixture, Lsn(0), file.try_clone().unwrap());
+    std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 300_000).unwrap();
+    assert!(matches!(fixture.store.apply_spilled_batch(&batch), Err(Error::Corrupt(_))));
+    assert!(matches!(batch.load_batch(), Err(Error::Corrupt(_))));
+    assert_eq!(fixture.store.get_progress().applied_lsn, batch.after_lsn);
+}
+
 #[test]
 fn a_rewrite_without_space_does_not_block_a_collection() {
     let mut fixture = Fixture::new();
