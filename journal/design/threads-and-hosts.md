@@ -44,3 +44,15 @@ A forked child inherits the mapping and not the thread. Starting one in a `pthre
 The kernel cannot take back one process's mapping of a file. So while the node writes to that file, a process that has mapped it sees the writes, whatever the library does.
 The node would have to move its frames, their headers and its undo log to new files at each rotation. Its workers write the headers with no lock, so that move must stop all of
 them, or restart the node with a new file and a cold cache. Neither is built. The library checks for a revocation in each read, and unmaps the cache once it is refused.
+
+## Cost
+
+On two cores of a busy machine, old and new alternating three times. A C hit of 8 bytes is the best of 400 batches, with LTO. The new build also reports its hits to the node.
+
+| Processor time | Before | After |
+|---|---|---|
+| Hit, static library | 14.6, 14.8, 15.1 ns | 15.2, 15.7, 15.8 ns |
+| Hit, shared library | 15.2, 15.5, 15.8 ns | 16.7, 26.2, 16.5 ns |
+| SQL point query from Python, without and with `pthread_setcancelstate` | 4.61, 2.90, 2.63 us | 3.92, 2.76, 2.64 us |
+
+The two system calls of a request were lost in the noise of its 7 to 29 us.

@@ -52,7 +52,7 @@ impl Drop for CancellationGuard {
     }
 }
 
-/// Blocks every signal but [`FAULT_SIGNALS`] on the calling thread.
+/// Blocks every signal on the calling thread, but those of its own faults.
 pub fn block_signals() {
     // Miri has no signals.
     if cfg!(miri) {
