@@ -17,7 +17,7 @@ use crate::cluster_version::{VERSION_FILE, VersionRecord};
 use crate::error::PathContext;
 use crate::files::{
     Durability, create_directory, is_device_error, list_entries, remove_directory, remove_file,
-    remove_shared_memory, sync_parent, sync_tree, try_lock_directory, write_file, write_file_with,
+    remove_shared_memory, sync_parent, sync_tree, try_lock_directory, write_file,
 };
 use crate::layout::locate_shared_memory;
 use crate::parameters::{
@@ -91,7 +91,7 @@ impl DataDirectory {
                 target.display()
             )));
         }
-        // A compute can lose its files, and a sync would delay its start and the other users of its disk.
+        // A compute can lose every file but its identity, and a sync would delay its start and the other users of its disk.
         let durability = if node.role.is_compute() {
             fs::create_dir_all(path).describe("create", path)?;
             Durability::Unsynced
@@ -246,17 +246,14 @@ impl DataDirectory {
         }
         if !self.has_identity {
             let path = self.path.join(IDENTITY_FILE);
-            write_file_with(&path, &self.identity, true, self.durability)?;
+            write_file(&path, &self.identity, true)?;
         }
         // A node must start on a full disk, since only it can free the space.
         if let Err(error) = self.version_record.raise_version(PROTOCOL_VERSIONS.min) {
             tracing::warn!(%error, "cannot record the cluster version until the next start");
         }
-        match self.durability {
-            Durability::Synced => sync_node_directory(&self.path)?,
-            // A start refuses role files without an identity file, but accepts a damaged one.
-            Durability::Unsynced if !self.has_identity => sync_parent(&role_directory)?,
-            Durability::Unsynced => {}
+        if self.durability == Durability::Synced {
+            sync_node_directory(&self.path)?;
         }
         Ok(role_directory)
     }
