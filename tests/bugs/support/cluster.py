@@ -25,6 +25,7 @@ from network import Network, get_host
 BINARY = os.environ["PORTHOLD_BIN"]
 PAGE_SIZE = 8192
 Endpoint = collections.namedtuple("Endpoint", "host port token tls_context")
+recent_base_ports = collections.deque(maxlen=16)
 
 
 class ReplyError(str):
@@ -111,10 +112,14 @@ def find_base_port():
     generator = random.SystemRandom()
     while True:
         base_port = generator.randrange(2200, 6900, 100)
+        # A cluster that has not started yet has bound none of its ports.
+        if base_port in recent_base_ports:
+            continue
         try:
             for port in range(base_port, base_port + 100):
                 with socket.socket() as probe:
                     probe.bind(("127.0.0.1", port))
+            recent_base_ports.append(base_port)
             return base_port
         except OSError:
             pass
