@@ -30,7 +30,7 @@ DEFAULT_DURATION_S = 60
 DEFAULT_CORE_COUNT = 2
 # Scripts that share all cores, and those with a line "# cores: N". The groups never overlap in time.
 GROUPS = ["shared", "exclusive"]
-FRAMEWORKS = ["django==5.2.*", "gunicorn[gevent]==27.*", "sqlalchemy==2.*"]
+FRAMEWORKS = ["django==5.2.*", "gunicorn[gevent]==27.*", "sqlalchemy==2.*", "uvicorn==0.*"]
 # A script's processes and shared memory end with its namespaces.
 UNSHARE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c"]
 SET_UP = 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 3; "$@"; exit $?'

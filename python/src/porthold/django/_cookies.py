@@ -22,8 +22,6 @@ _TOKEN_NAME_PATTERN = re.compile(f"porthold_{_KEY_PATTERN}_([0-9a-f]{{1,16}})")
 _STREAM_NAME_PATTERN = re.compile(f"porthold_stream_{_KEY_PATTERN}_([0-9a-f]+)")
 # Parallel requests leave a cookie each until the next request, so cookies are short. This is 72 bits.
 _SIGNATURE_LENGTH = 12
-# The most tokens of a database that a client keeps, if its requests check none of them.
-_MAX_TOKEN_COUNT = 8
 
 
 class _Signer(signing.Signer):
@@ -55,7 +53,7 @@ def write_tokens(
 ) -> None:
     for key in {token.key for token in received_tokens | tokens}:
         old_tokens = {token for token in received_tokens if token.key == key}
-        new_tokens = sorted(token for token in tokens if token.key == key)[-_MAX_TOKEN_COUNT:]
+        new_tokens = sorted(token for token in tokens if token.key == key)
         if old_tokens == set(new_tokens):
             continue
         for token in old_tokens.difference(new_tokens):

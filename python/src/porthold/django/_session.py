@@ -118,6 +118,11 @@ class Session:
             replaced = {token, *(other for other in self.tokens if other.key == token.key)}
             self.tokens = (self.tokens - replaced) | {max(replaced)}
 
+    def merge_tokens(self, key: str) -> None:
+        """Keeps only the highest token with `key`. `wait_for_tokens` must have succeeded."""
+        if tokens := [token for token in self.tokens if token.key == key]:
+            self.raise_token(max(tokens))
+
     def report_lost_token(self) -> None:
         error, self.unreported_error = self.unreported_error, None
         if error is not None:
@@ -153,7 +158,7 @@ class Session:
         return None
 
 
-# What threads and tasks have read or written outside any request. A later response can show that.
+# What threads and tasks have read or written outside a request's own thread. A later response can show that.
 _background_session = Session()
 
 
@@ -161,7 +166,7 @@ def join_sessions(database: Database) -> list[Session]:
     """Waits for the sessions that the next transaction is part of, and returns them.
 
     Only a request's own thread surely works for that request alone. Any other thread, and any task,
-    may work for each request that is in progress or has finished.
+    may work for each request that is in progress, has finished or arrives later.
     """
     session: Session | None = getattr(_local, "session", None)
     if session is None:
@@ -169,7 +174,8 @@ def join_sessions(database: Database) -> list[Session]:
     # A task keeps the context of the request that started it, and can outlive that request.
     is_in_request = _request_sessions.get(id(session)) is session
     sessions = [session]
-    if not is_in_request or session.thread_id != threading.get_ident():
+    is_shared = not is_in_request or session.thread_id != threading.get_ident()
+    if is_shared:
         others = (reference() for reference in _request_sessions.valuerefs())
         sessions += [other for other in others if other is not None and other is not session]
         _wait_for_finished_requests(database)
@@ -180,7 +186,7 @@ def join_sessions(database: Database) -> list[Session]:
         session.report_lost_token()
     # The clients that have got a lost one have it in their cookies.
     _background_session.remove_lost_tokens(database)
-    return sessions if is_in_request else [*sessions, _background_session]
+    return [*sessions, _background_session] if is_shared else sessions
 
 
 def _wait_for_finished_requests(database: Database) -> None:

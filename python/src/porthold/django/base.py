@@ -260,11 +260,12 @@ class DatabaseWrapper(base.DatabaseWrapper):
         self._sessions = [weakref.ref(session) for session in join_sessions(self)]
 
     def check_session(self, session: Session) -> None:
-        """Opens the connection, and waits for the tokens of `session`."""
+        """Opens the connection, and waits for the tokens of `session`, which the highest then replaces."""
         self.close_if_health_check_failed()
         self.ensure_connection()
         if self._selection is not None and not self.connection.in_transaction:
             session.wait_for_tokens(self)
+            session.merge_tokens(self.key)
 
     def run_and_record(self, function: Callable[[], Any]) -> Any:
         """Calls `function`, and records the token unless a transaction stays open."""

@@ -16,6 +16,8 @@ from .base import DatabaseWrapper
 
 # The key in `request.META` of the session, and of the tokens and histories that it started with.
 _META_KEY = "porthold.session"
+# A request with this many tokens checks them even if it runs no query, so that the highest can replace them.
+_MAX_UNCHECKED_TOKEN_COUNT = 8
 
 
 class SessionTokenMiddleware(MiddlewareMixin):
@@ -31,7 +33,7 @@ class SessionTokenMiddleware(MiddlewareMixin):
         self, request: HttpRequest, response: HttpResponseBase
     ) -> HttpResponseBase:
         session, received_tokens, received_histories = request.META.pop(_META_KEY)
-        if _can_read_in_body(response):
+        if _can_read_in_body(response) or len(session.tokens) >= _MAX_UNCHECKED_TOKEN_COUNT:
             _check_tokens(session)
         if session.unreported_error is not None and response.status_code < 500:
             response = _create_lost_token_response(request, session)

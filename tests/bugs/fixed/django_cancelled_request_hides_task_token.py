@@ -1,0 +1,97 @@
+"""Under ASGI, a task that a cancelled request has started never counts as outside a request.
+
+A client's job is written by that task after the client's response. The client's next response says that the job is
+done, but has no token for it, so a replica misses the row. `--control` lets the first request finish. It needs uvicorn.
+"""
+
+import asyncio
+import os
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, os.environ["PYTHON_PACKAGES"])
+
+import cluster
+import django_support
+import sqlite_support
+
+
+def create_views(Account):
+    from asgiref.sync import sync_to_async
+    from django.http import HttpResponse
+
+    jobs, tasks, finished_ids = asyncio.Queue(), [], set()
+
+    async def run_jobs():
+        while True:
+            account_id = await jobs.get()
+            await asyncio.sleep(0.2)
+            await sync_to_async(Account.objects.create, thread_sensitive=False)(id=account_id, balance=1)
+            finished_ids.add(account_id)
+
+    async def start_worker(request):
+        tasks.append(asyncio.create_task(run_jobs()))
+        await asyncio.sleep(2)
+        return HttpResponse("started")
+
+    async def submit_job(request):
+        jobs.put_nowait(request.GET["id"])
+        return HttpResponse("accepted")
+
+    async def get_job_state(request):
+        return HttpResponse("done" if request.GET["id"] in finished_ids else "pending")
+
+    def count(request):
+        return HttpResponse(str(Account.objects.filter(id=request.GET["id"]).count()))
+
+    return [start_worker, submit_job, get_job_state, count]
+
+
+def create_asgi_application():
+    from django.core.asgi import get_asgi_application
+
+    django_support.create_application(Path(__file__).stem, os.environ["CLUSTER_FILE"], "primary")
+    return get_asgi_application()
+
+
+def start_asgi_server(cluster_file):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        paths = [os.environ["PYTHON_PACKAGES"], str(Path(__file__).parent), os.environ["PYTHONPATH"]]
+        subprocess.Popen(
+            [sys.executable, "-m", "uvicorn", "--fd", str(listener.fileno()), "--log-level", "error", "--lifespan", "off",
+             "--factory", f"{Path(__file__).stem}:create_asgi_application"],
+            env=os.environ | {"PYTHONPATH": ":".join(paths), "CLUSTER_FILE": cluster_file},
+            pass_fds=[listener.fileno()],
+        )
+        return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def main():
+    with cluster.Cluster("--replicas", 1, "--log-stream-delay", "1500ms").create() as nodes:
+        django_support.create_accounts(nodes.file)
+        write_url, read_url = start_asgi_server(nodes.file), django_support.start_server(nodes.file, "replica-0")
+        for url in (write_url, read_url):
+            assert django_support.create_client()(f"{url}/count?id=2") == "0"
+        try:
+            django_support.create_client(30 if sqlite_support.IS_CONTROL else 1)(f"{write_url}/start_worker")
+            assert sqlite_support.IS_CONTROL
+        except TimeoutError:
+            time.sleep(2)
+        get_body = django_support.create_client()
+        assert get_body(f"{write_url}/submit_job?id=2") == "accepted"
+        time.sleep(0.5)
+        state = get_body(f"{write_url}/get_job_state?id=2")
+        if state != "done":
+            time.sleep(1.4)
+            state = get_body(f"{write_url}/get_job_state?id=2")
+        assert state == "done"
+        own_row_count = get_body(f"{read_url}/count?id=2")
+    print(f"{own_row_count=}")
+    return int(own_row_count != "1")
+
+
+if __name__ == "__main__":
+    sqlite_support.run_main(main)
