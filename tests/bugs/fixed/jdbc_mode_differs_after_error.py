@@ -27,12 +27,19 @@ CASES = {
     "failed change of mode": [*LOST_WRITE, "!setAutoCommit(true)", *AUTOCOMMIT],
     "foreign key at a change of mode": ["setAutoCommit(false)", INSERT_ORPHAN, "!setAutoCommit(true)", *AUTOCOMMIT],
     "foreign key at a commit": ["setAutoCommit(false)", INSERT_ORPHAN, "!commit()", "!commit()", "rollback()", *TRANSACTION],
-    "rollback of no transaction": ["setAutoCommit(false)", f"!{INSERT_OR_ROLLBACK}", "!rollback()", *TRANSACTION],
+    "rollback of no transaction": ["setAutoCommit(false)", f"!{INSERT_OR_ROLLBACK}", "rollback()", *TRANSACTION],
+    "rollback after a write that committed alone": [
+        "setAutoCommit(false)", f"!{INSERT_OR_ROLLBACK}", INSERT, 1, "!rollback()", INSERT, 2, "!setAutoCommit(true)"
+    ],
 }
 IMMEDIATE_CASES = {
-    "busy change of mode": ["lock", "!setAutoCommit(false)", "unlock", *TRANSACTION],
-    "busy rollback": ["lock", "!setAutoCommit(false)", "!rollback()", "unlock", *TRANSACTION],
-    "busy commit": ["lock", "!setAutoCommit(false)", "commit()", "unlock", *TRANSACTION],
+    "lost lock of an empty transaction": [
+        "setAutoCommit(false)", INSERT, "commit()", "restart", "setAutoCommit(true)", 1, INSERT, 2
+    ],
+    "lost write at a change of mode": [*LOST_WRITE, "!setAutoCommit(true)", *AUTOCOMMIT],
+    "busy change of mode": ["lock", "setAutoCommit(false)", "unlock", *TRANSACTION],
+    "busy rollback": ["lock", "setAutoCommit(false)", f"!{INSERT}", "rollback()", "unlock", *TRANSACTION],
+    "busy commit": ["lock", "setAutoCommit(false)", "commit()", "unlock", *TRANSACTION],
 }
 
 

@@ -10,14 +10,16 @@ use std::ptr::null;
 use std::rc::Rc;
 
 use rusqlite::ffi::{
-    SQLITE_AUTH, SQLITE_DONE, SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_IOERR_FSYNC,
-    SQLITE_NOMEM, SQLITE_OK, SQLITE_PERM, SQLITE_READONLY, SQLITE_TOOBIG, SQLITE_TXN_NONE,
-    sqlite3_stmt,
+    SQLITE_AUTH, SQLITE_DONE, SQLITE_ERROR, SQLITE_FULL, SQLITE_INTERRUPT, SQLITE_IOERR,
+    SQLITE_IOERR_FSYNC, SQLITE_NOMEM, SQLITE_OK, SQLITE_PERM, SQLITE_READONLY, SQLITE_TOOBIG,
+    SQLITE_TXN_NONE, sqlite3_stmt,
 };
 
 use super::api::{borrow_text, get_api};
 use super::control_statement::ControlStatement;
 use super::jdbc::JdbcMethod;
+use super::keyword::split_keyword;
+use super::python::has_python_autocommit;
 use super::report::get_last_error;
 use super::savepoint_observer::add_savepoint_observer;
 use super::trace::Tracer;
@@ -31,6 +33,8 @@ const ROLLBACK_CODES: [c_int; 5] =
 const DENIED_WRITE_CODES: [c_int; 2] = [SQLITE_AUTH, SQLITE_READONLY];
 
 const REPEATED_COMMIT_REASON: &str = "its COMMIT has failed, so repeat its statements";
+
+const SKIPPED_BEGIN_REASON: &str = "its COMMIT has failed, and no ROLLBACK or BEGIN has followed";
 
 const JDBC_BEGIN_TEXTS: [&CStr; 2] = [c"begin immediate;", c"begin exclusive;"];
 
@@ -63,6 +67,12 @@ pub(super) struct Transaction {
     /// Whether the last transaction ended with a failed commit, after which many drivers send `ROLLBACK`.
     /// It stays set in the transaction that the library then begins for JDBC, until that uses a database.
     has_failed_commit: Cell<bool>,
+    /// Whether `OR ROLLBACK` or `RAISE(ROLLBACK)` ended the last transaction, and no write has followed.
+    has_conflict_rollback: Cell<bool>,
+    /// The outermost statements that have started since its `BEGIN`.
+    statement_count: Cell<u32>,
+    /// Whether the connection has ever run a query or a write without a `BEGIN`.
+    uses_autocommit: Cell<bool>,
 }
 
 impl Transaction {
@@ -101,6 +111,7 @@ impl Transaction {
         self.has_lost_savepoints.set(false);
         self.has_rolled_back.set(false);
         self.has_failed_commit.set(false);
+        self.has_conflict_rollback.set(false);
     }
 
     fn find_savepoint(&self, name: &[u8]) -> Option<usize> {
@@ -218,6 +229,14 @@ impl Tracer {
         statement: *mut sqlite3_stmt,
     ) -> VfsResult<()> {
         let transaction = &self.transaction;
+        let is_autocommit = self.connection.is_autocommit();
+        transaction
+            .statement_count
+            .update(|count| if is_autocommit { 0 } else { count.saturating_add(1) });
+        if !transaction.uses_autocommit.get() && !transaction.has_failed() && is_autocommit {
+            // SAFETY: guaranteed by the caller.
+            unsafe { self.check_skipped_begin(statement) };
+        }
         if !transaction.has_failed() && !transaction.has_failed_commit.get() {
             return Ok(());
         }
@@ -245,14 +264,44 @@ impl Tracer {
             self.restore_savepoints();
         }
         let result = self.keep_transaction_open();
+        // JDBC tests for an open transaction with a `BEGIN` after each statement that succeeds, and after any batch.
+        let is_retry =
+            || follows_error && JdbcMethod::find_caller() != Some(JdbcMethod::EnsureAutoCommit);
         match control {
-            // JDBC tests for an open transaction with a `BEGIN` after each statement that succeeds.
-            Some(ControlStatement::Begin) if follows_error || transaction.is_implicit.get() => {
+            Some(ControlStatement::Begin) if transaction.is_implicit.get() || is_retry() => {
                 self.roll_back_transaction();
                 Ok(())
             }
             Some(ControlStatement::Commit | ControlStatement::Release(_)) => result,
             _ => Ok(()),
+        }
+    }
+
+    /// With `autocommit=False`, Python skips its `BEGIN` after a failed `COMMIT`. The next write would commit
+    /// alone, so it starts a failed transaction. Such a connection has run only pragmas outside transactions.
+    ///
+    /// # Safety
+    ///
+    /// `statement` is an outermost one at its start event, in autocommit mode.
+    #[cold]
+    unsafe fn check_skipped_begin(&self, statement: *mut sqlite3_stmt) {
+        let (api, transaction) = (get_api(), &self.transaction);
+        // SAFETY: guaranteed by the caller.
+        let is_write = unsafe {
+            let is_pragma = |sql: &CStr| split_keyword(sql.to_bytes()).0 == "PRAGMA";
+            match ControlStatement::parse_statement(statement) {
+                Some(ControlStatement::Savepoint(_)) => true,
+                Some(_) => return,
+                None if borrow_text((api.sql)(statement)).is_some_and(is_pragma) => return,
+                None => (api.stmt_readonly)(statement) == 0,
+            }
+        };
+        if !transaction.has_failed_commit.get() {
+            transaction.uses_autocommit.set(true);
+        } else if is_write && has_python_autocommit() {
+            transaction.is_open.set(true);
+            transaction.began_with_begin.set(true);
+            transaction.record_failure(SKIPPED_BEGIN_REASON);
         }
     }
 
@@ -299,6 +348,9 @@ impl Tracer {
         // SAFETY: guaranteed by the caller.
         let code = unsafe { self.layout.get_result_code(statement) } & 0xff;
         if is_autocommit && !transaction.is_open.get() {
+            // SAFETY: guaranteed by the caller.
+            let is_read_only = || unsafe { (get_api().stmt_readonly)(statement) } != 0;
+            transaction.has_conflict_rollback.update(|is_set| is_set && is_read_only());
             return;
         }
         // SAFETY: guaranteed by the caller. The text of a write that has succeeded does not matter.
@@ -308,10 +360,17 @@ impl Tracer {
         };
         transaction.follows_error.update(|follows_error| follows_error || code != SQLITE_OK);
         // If its commit fails, SQLite leaves an empty transaction open, in which a retry would succeed.
-        let is_unfinished_release = !is_autocommit
-            && matches!(&control, Some(ControlStatement::Release(name)) if !transaction.is_inner_savepoint(name));
-        let has_failed_commit = [SQLITE_PERM, SQLITE_IOERR, SQLITE_FULL].contains(&code)
-            && (control == Some(ControlStatement::Commit) || is_unfinished_release);
+        let is_refused = [SQLITE_PERM, SQLITE_IOERR, SQLITE_FULL].contains(&code);
+        let has_failed_commit = is_refused
+            && match &control {
+                Some(ControlStatement::Commit) => true,
+                Some(ControlStatement::Release(name)) => {
+                    let is_unknown = !transaction.is_inner_savepoint(name);
+                    !is_autocommit
+                        && (transaction.began_with(name) || is_unknown && has_rolled_back)
+                }
+                _ => false,
+            };
         // `SQLITE_NOMEM` is the code of the statement for which an implicit transaction was begun.
         let has_reported_failure =
             transaction.is_implicit.get() && ![SQLITE_OK, SQLITE_NOMEM].contains(&code);
@@ -321,8 +380,9 @@ impl Tracer {
         } else if is_autocommit {
             self.handle_transaction_end(control, code);
         } else {
-            let has_lost_writes =
-                has_rolled_back && matches!(control, Some(ControlStatement::Release(_)));
+            // The `RELEASE` of an unknown savepoint may have been a commit.
+            let has_lost_writes = matches!(&control, Some(ControlStatement::Release(name))
+                if has_rolled_back || is_refused && !transaction.is_inner_savepoint(name));
             if let (Some(control), SQLITE_OK) = (control, code) {
                 transaction.record_statement(control);
             }
@@ -338,7 +398,13 @@ impl Tracer {
     /// A full-text table writes its pending terms under a savepoint, a query or another table's write. It
     /// drops them if that fails with `code`, although SQLite undoes at most that statement.
     fn may_have_lost_terms(&self, code: c_int) -> bool {
-        (ROLLBACK_CODES.contains(&code) || DENIED_WRITE_CODES.contains(&code))
+        // The connection does not have the outermost statement's code yet, so this is that of a table's own query.
+        // SAFETY: this thread has the connection.
+        let has_nested_error =
+            || unsafe { (get_api().extended_errcode)(self.connection.as_ptr()) } == SQLITE_ERROR;
+        (ROLLBACK_CODES.contains(&code)
+            || DENIED_WRITE_CODES.contains(&code)
+            || code == SQLITE_ERROR && has_nested_error())
             && self.layout.count_transaction_tables(self.connection) > 1
     }
 
@@ -402,6 +468,7 @@ impl Tracer {
         };
         if is_requested || !transaction.has_failed() {
             transaction.clear_state();
+            transaction.has_conflict_rollback.set(!is_requested && code != SQLITE_OK);
         } else {
             // The next statement tries again.
             let _ = self.keep_transaction_open();
@@ -410,6 +477,7 @@ impl Tracer {
 
     /// Puts the connection in the mode that JDBC assumes. The driver ends `commit` and `rollback` with a
     /// `BEGIN`, which it skips after an error, and it sets its mode before `setAutoCommit` runs a statement.
+    /// A pool ignores a call that fails, so only a lost commit fails one that leaves a transaction open.
     ///
     /// # Safety
     ///
@@ -425,15 +493,27 @@ impl Tracer {
             _ => return,
         };
         match (JdbcMethod::find_caller(), control) {
-            (Some(JdbcMethod::SetAutoCommit), Commit) => self.roll_back_transaction(),
-            (Some(JdbcMethod::Commit), Begin) => {
-                // SAFETY: guaranteed by the caller. The commit has succeeded, so the call must not fail.
+            (Some(JdbcMethod::SetAutoCommit), Commit) => {
+                self.roll_back_transaction();
+                // The driver began this transaction itself, so an error would seem to be that of the last commit.
+                if self.transaction.statement_count.get() == 1 {
+                    // SAFETY: guaranteed by the caller.
+                    unsafe { self.set_result(statement, SQLITE_DONE) };
+                }
+            }
+            (Some(JdbcMethod::EnsureAutoCommit), _) => {}
+            (Some(_), Begin) => {
+                // SAFETY: guaranteed by the caller.
                 unsafe { self.set_result(statement, SQLITE_DONE) };
                 self.begin_deferred_transaction();
             }
-            (Some(_), control) if is_autocommit => {
+            // SAFETY: guaranteed by the caller. The driver's `BEGIN` follows.
+            (Some(_), Rollback) if self.transaction.has_conflict_rollback.take() => unsafe {
+                self.set_result(statement, SQLITE_DONE);
+            },
+            (Some(_), Commit) if is_autocommit => {
                 self.begin_deferred_transaction();
-                self.transaction.has_failed_commit.set(control == Commit);
+                self.transaction.has_failed_commit.set(true);
             }
             // SAFETY: guaranteed by the caller.
             (None, Begin) if code & 0xff == SQLITE_IOERR => unsafe {

@@ -16,12 +16,13 @@ const LOCAL_REFERENCE_COUNT: jint = 5;
 
 type ListMachines = unsafe extern "system" fn(*mut *mut JavaVM, jsize, *mut jsize) -> jint;
 
-/// A method of `java.sql.Connection`.
+/// A method of `java.sql.Connection`, or the driver's own test for an open transaction.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum JdbcMethod {
     Commit,
     Rollback,
     SetAutoCommit,
+    EnsureAutoCommit,
 }
 
 impl JdbcMethod {
@@ -47,9 +48,9 @@ impl JdbcMethod {
     }
 
     fn parse_stack_trace(text: &str) -> Option<Self> {
-        let (inner_frames, frames) = text.split_once(FRAME_PREFIX)?;
+        let (inner_frames, frames) = text.split_once(FRAME_PREFIX).unwrap_or((text, ""));
         if inner_frames.contains(AUTOCOMMIT_FRAME) {
-            return None;
+            return Some(Self::EnsureAutoCommit);
         }
         match frames.split_once('(')?.0 {
             "commit" => Some(Self::Commit),
@@ -147,7 +148,11 @@ fn finds_the_innermost_method_of_the_connection() {
             vec![driver_frame("setAutoCommit"), driver_frame("commit")],
             Some(JdbcMethod::SetAutoCommit),
         ),
-        (vec![format!("{AUTOCOMMIT_FRAME}DB.java:2)"), driver_frame("setAutoCommit")], None),
+        (
+            vec![format!("{AUTOCOMMIT_FRAME}DB.java:2)"), driver_frame("setAutoCommit")],
+            Some(JdbcMethod::EnsureAutoCommit),
+        ),
+        (vec![format!("{AUTOCOMMIT_FRAME}DB.java:2)")], Some(JdbcMethod::EnsureAutoCommit)),
         (vec![driver_frame("<init>")], None),
         (vec!["Application.commit(Application.java:1)".into()], None),
     ] {

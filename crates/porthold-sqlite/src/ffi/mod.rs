@@ -26,6 +26,7 @@ mod module_blobs;
 mod open_file;
 mod permissions;
 mod private_state;
+mod python;
 mod queue_connection;
 mod refusals;
 mod report;

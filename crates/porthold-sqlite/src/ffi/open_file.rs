@@ -89,6 +89,9 @@ pub(super) struct OpenFile {
     pub has_inherited_lock: bool,
     /// Whether a statement must not read the outdated snapshot of an unfinished cursor or blob.
     pub refuses_cursor_snapshots: bool,
+    /// The address of a statement that started under such a cursor and does not use the file, or 0. While
+    /// it runs, the queries of its functions must not share that snapshot.
+    pub unchecked_statement: usize,
     /// Whether another database's R-tree can leak the lock, which this file is not told of. Every
     /// read then marks the running statements.
     has_foreign_rtree: bool,
@@ -146,6 +149,7 @@ impl OpenFile {
             may_have_leaked_lock: false,
             has_inherited_lock: false,
             refuses_cursor_snapshots: false,
+            unchecked_statement: 0,
             has_foreign_rtree: false,
             rolled_back_writes: Vec::new(),
             pending_mode: Some(uri_options.mode),

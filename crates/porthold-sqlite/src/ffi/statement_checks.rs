@@ -51,13 +51,29 @@ impl StatementStart {
         let get_sql =
             || unsafe { borrow_text((get_api().sql)(self.statement)) }.unwrap_or_default();
         let Some(state) = get_state() else { return Ok(()) };
+        if state.unchecked_statement == self.statement.addr() {
+            state.unchecked_statement = 0;
+        }
         if !self.may_use_database {
             return Ok(());
         }
         let (connection, is_locked) =
             (state.get_connection(), state.session.get_snapshot_lsn().is_some());
         let starts_under_lock = is_locked && self.is_outermost_autocommit;
-        let needs_current_snapshot = starts_under_lock && state.refuses_cursor_snapshots;
+        let is_under_unchecked_statement = state.unchecked_statement != 0
+            && connection
+                .list_running_statements()
+                .any(|it| it.addr() == state.unchecked_statement);
+        // `porthold_token` runs a pragma.
+        let is_nested_query = is_under_unchecked_statement
+            && connection.is_autocommit()
+            && split_keyword(get_sql().to_bytes()).0 != "PRAGMA";
+        let needs_current_snapshot =
+            starts_under_lock && state.refuses_cursor_snapshots || is_nested_query;
+        if !is_under_unchecked_statement {
+            state.unchecked_statement =
+                if needs_current_snapshot { self.statement.addr() } else { 0 };
+        }
         // The last transaction ended in `sqlite3_reset`, after its last event, or the release failed.
         state.has_inherited_lock |= starts_under_lock && self.is_only_statement;
         // Any other statement under a cursor is checked alone, so that `porthold_token` can name its snapshot.
@@ -92,6 +108,7 @@ impl StatementStart {
             }
             state.session.check_snapshot_is_current()?;
             state.has_inherited_lock = false;
+            state.unchecked_statement = 0;
         }
         if may_serialize && is_serialize_statement(get_sql()) {
             return get_state().map_or(Ok(()), OpenFile::prepare_image);
