@@ -12,10 +12,12 @@ No group fits if each run has rewritten all of the data. The node then rewrites 
 discard. A prefix of the chain would then be wrong, so the run records the position that it requires. A store that ends earlier refuses reads, and
 one of another history refuses to ingest or to open.
 
-**Still open** if the rest of every run, with its filter, exceeds the free space, as on a disk with none. Neither of these was built:
+**Still open** if the rest of every run, with its filter, exceeds the free space, as on a disk with none. None of these was built:
 
 - Freeing the inputs while the output is written needs runs that cover a range of pages, in the file format, the chain at start and rebuilds.
   Without that, a crash during the merge loses the copy.
+- Punching holes in overwritten blocks needs no space, but the run's index must first say durably that they are gone. Its only copy ends the file, so that needs
+  a new format whose torn append does not damage the run, and a rebuild that transfers holes.
 - An automatic rebuild deletes an intact copy. One pin fills both copies, so both could decide to.
 
 **Cost.** While it cannot write, a node spends up to a tenth of a thread on the samples. A rewrite reads up to one block of each later run for each page.

@@ -315,3 +315,16 @@ async fn ends_if_its_source_or_an_alternative_reports_another_history() {
         assert_eq!(scenario.run_subscriber().await.error, create_diverged(true).error);
     }
 }
+
+/// A known issue: see `journal/bugs/log-service/stalled-subscription-is-kept.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the stalled subscription was kept")]
+async fn leaves_a_stalled_subscription_soon_after_new_ones_work() {
+    // No subscription that opens in the first 70 s ever sends anything.
+    let scenario = Scenario::new(|_, ms| Node {
+        first_byte_ms: if ms < 70_000 { 1_000_000 } else { 0 },
+        ..Node::default()
+    });
+    let outcome = Scenario { duration: 120 * SECOND, ..scenario }.run_subscriber().await;
+    assert!(outcome.max_age < 80 * SECOND, "the stalled subscription was kept: {outcome:?}");
+}
