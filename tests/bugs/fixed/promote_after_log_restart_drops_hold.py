@@ -5,7 +5,6 @@ last status, but a candidate behind a relay has never received one. No compute r
 The control has six replicas, and so no relay.
 """
 
-# trigger: depends on timing
 # cores: 4
 import signal
 import sys
