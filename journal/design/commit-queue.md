@@ -30,5 +30,5 @@ against a share of 12.5%, because the rest of the share went to commits that the
 ## Costs and limits
 
 - After an idle period, a burst of over 16 KiB with long timeouts takes one more round trip to the log. On a distant log the window needs several.
-- `Compute::submit` and chains are sequenced on the caller's thread, and cannot wait in the inbox. They keep the old bound of up to 5 s, so an embedded import
-  through them can still have the first payments refused. They now also get `Overloaded` while the lock is only awaited.
+- `Compute::submit` and chains are sequenced on the caller's thread, and cannot wait in the inbox. A chain waits for one acknowledgement when it is beyond the window.
+  `submit` never waits, and keeps the old bound of up to 5 s, so an embedded import through it can still have the first payments refused. Both now also get `Overloaded` while the lock is only awaited.

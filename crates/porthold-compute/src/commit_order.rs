@@ -9,6 +9,7 @@ use tokio::time::timeout_at;
 
 use crate::append_queue::{Durability, Unconfirmed};
 use crate::commit::{Admission, Attempt};
+use crate::queue_delay::is_timeout_long;
 use crate::shared::Shared;
 use crate::{Compute, PendingCommit, Transaction};
 
@@ -119,11 +120,16 @@ impl CommitChain {
     }
 
     async fn wait_for_capacity(&self, deadline: Deadline) -> Result<()> {
+        // Beyond the bulk window, one commit follows each acknowledgement. So the chain neither
+        // lengthens the log's queue nor starves behind the commits that do.
+        let mut obeys_window = is_timeout_long(deadline - Deadline::now());
         while let Some(oldest) = self.shared.run_sequenced(Some(self.epoch), |sequencer| {
             let queue = &sequencer.queue;
-            Ok((!sequencer.can_admit(deadline))
-                .then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
+            let must_wait =
+                !sequencer.can_admit(deadline) || (obeys_window && !sequencer.has_bulk_capacity());
+            Ok(must_wait.then(|| queue.watch_lsn(Lsn(queue.durable_lsn.0 + 1))))
         })? {
+            obeys_window = false;
             if let Err(Unconfirmed::Timeout) = oldest.wait(deadline).await {
                 return Err(self.shared.create_timeout_error("log", oldest.lsn));
             }

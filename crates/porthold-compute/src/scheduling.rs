@@ -103,7 +103,7 @@ impl Sequencer {
         !self.queue.estimate_wait(None, false).remove_bound().can_meet(commit.deadline)
     }
 
-    fn has_bulk_capacity(&self) -> bool {
+    pub fn has_bulk_capacity(&self) -> bool {
         self.queue.get_bytes_in_flight() < self.bulk_window_bytes
     }
 

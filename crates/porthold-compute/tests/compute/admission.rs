@@ -107,6 +107,21 @@ async fn commits_with_a_short_timeout_are_admitted_after_an_import() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commits_with_a_short_timeout_are_admitted_after_an_import_through_a_chain() {
+    let primary = Cluster::new().start_primary().await;
+    limit_log_rate(&primary, Arc::new((COMMITS_PER_SECOND / 2).into()));
+    let (mut chain, started_at) = (primary.begin_chain().unwrap(), Deadline::now());
+    for _ in 0..10 * COMMITS_PER_SECOND {
+        let write = Operation::Write { page: PageId(1), offset: 0, bytes: vec![7; 1004].into() };
+        let submit = chain.submit(Transaction::without_resend(vec![write]), create_deadline());
+        drop(submit.await.unwrap());
+    }
+    assert!(started_at.elapsed() < Duration::from_secs(21), "{:?}", started_at.elapsed());
+    let timeout = Duration::from_secs(1);
+    assert_eq!(offer_commits(&primary, timeout / 100, timeout).await, (100, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn overload_of_commits_with_a_short_timeout_leaves_a_share_to_the_others() {
     let primary = Cluster::new().start_primary().await;
     limit_log_rate(&primary, Arc::new((COMMITS_PER_SECOND / 2).into()));
