@@ -58,6 +58,8 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [replay-and-freshness](design/replay-and-freshness.md): Replay, the staleness bound and failover.
 - [latest-reads](design/latest-reads.md): What a `LATEST` read waits for.
 - [readiness](design/readiness.md): A node is ready, or primary, only on recent evidence.
+- [commit-queue](design/commit-queue.md): One queue for the commits that wait for the write lock or the log.
+- [writer-heartbeats](design/writer-heartbeats.md): How a busy primary, or one on a slow link, keeps its role.
 - [admission](design/admission.md): Which requests a compute admits under overload.
 - [relays](design/relays.md): Replicas relay the log to each other.
 

@@ -96,6 +96,12 @@ impl PeerStream {
         self.version
     }
 
+    /// Returns the peer's newest protocol version. Until both ends know that the cluster has been
+    /// finalized, [`Self::get_version`] is lower.
+    pub fn get_peer_max_version(&self) -> u32 {
+        self.peer_versions.map_or(0, |versions| versions.max)
+    }
+
     /// Returns the next byte, and keeps it in `first_byte`.
     pub(crate) async fn peek_byte(&mut self) -> io::Result<u8> {
         let byte = self.read_u8().await?;

@@ -56,13 +56,17 @@ pub(super) enum Side<'a> {
 ///
 /// Each frame starts with a `u64` that the replica numbers its writers with, and which alone ends
 /// that writer's link. A first byte of [`OPEN`] after it starts one. A frame with [`TOKEN_NUMBER`]
-/// has the replica's token, so that a rotation ends no writer's hold. Both ends send heartbeats with `epoch`.
+/// has the replica's token, so that a rotation ends no writer's hold.
+///
+/// Both ends send heartbeats with `epoch`. After its first, the primary sends one only if a byte has
+/// arrived since, so the replica notices a stall in either direction.
 pub(super) async fn share_connection(
-    connection: FramedConnection,
+    mut connection: FramedConnection,
     side: Side<'_>,
     epoch: Epoch,
     credentials: &Credentials,
 ) -> io::Result<()> {
+    let input_counter = connection.get_mut().count_input();
     let parts = connection.into_parts();
     let grant = parts.io.get_grant();
     let (input, mut output) = tokio::io::split(parts.io);
@@ -112,6 +116,7 @@ pub(super) async fn share_connection(
         token_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut heartbeat_timer = tokio::time::interval(HEARTBEAT_INTERVAL);
         heartbeat_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut answered_byte_count = None;
         let mut sent_token = None;
         let sends_token = accept_writer.is_none() && credentials.get_token().is_some();
         loop {
@@ -128,7 +133,14 @@ pub(super) async fn share_connection(
                     messages.push(list_messages(writer_count, receiver));
                     (writer_count, Bytes::from_static(&[OPEN]))
                 }
-                _ = heartbeat_timer.tick() => (HEARTBEAT_NUMBER, encode_heartbeat(epoch)),
+                _ = heartbeat_timer.tick() => {
+                    let byte_count = input_counter.get_byte_count();
+                    let has_input = answered_byte_count.replace(byte_count) != Some(byte_count);
+                    if accept_writer.is_some() && !has_input {
+                        continue;
+                    }
+                    (HEARTBEAT_NUMBER, encode_heartbeat(epoch))
+                }
                 _ = token_timer.tick(), if sends_token => {
                     let token = credentials.get_token();
                     if token == sent_token {

@@ -9,13 +9,13 @@ use porthold_net::{FramedConnection, InputCounter};
 use porthold_protocol::write_lock::HEARTBEAT_INTERVAL;
 use tokio::time::sleep;
 
-/// The first protocol version in which both ends send heartbeats.
+/// A peer that has this protocol version sends heartbeats, whichever version the connection has chosen.
 const HEARTBEAT_VERSION: u32 = 8;
 /// Starts a heartbeat in place of a writer's number. The sender's epoch follows. Release 0.5.0 ignores it.
 pub(super) const HEARTBEAT_NUMBER: u64 = u64::MAX;
 
 fn has_heartbeats(connection: &FramedConnection) -> bool {
-    connection.get_ref().get_version() >= HEARTBEAT_VERSION
+    connection.get_ref().get_peer_max_version() >= HEARTBEAT_VERSION
 }
 
 /// Returns the body of a heartbeat.

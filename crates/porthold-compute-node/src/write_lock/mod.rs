@@ -25,6 +25,7 @@ use porthold_net::{
     ConnectionPermit, FramedConnection, FramedService, FramedServiceId, Transport, Workers,
     describe_connection_error,
 };
+use porthold_protocol::write_lock::HEARTBEAT_INTERVAL;
 use porthold_server::NodeContext;
 use tokio::net::UnixStream;
 use tokio::runtime::Handle;
@@ -252,12 +253,13 @@ impl State {
             monitor.wait_for_silence(RECONNECT_SILENCE).await;
             let byte_count = monitor.get_byte_count();
             while monitor.get_byte_count() == byte_count {
-                let result = self.connect_primary(epoch).await;
+                let Ok(connection) = self.connect_primary(epoch).await else {
+                    sleep(RECONNECT_DELAY).await;
+                    continue;
+                };
                 // A primary that has just resumed is about to send on the old connection too.
-                sleep(RECONNECT_DELAY).await;
-                if let Ok(connection) = result
-                    && monitor.get_byte_count() == byte_count
-                {
+                sleep(2 * HEARTBEAT_INTERVAL).await;
+                if monitor.get_byte_count() == byte_count {
                     return connection;
                 }
             }
