@@ -11,6 +11,9 @@ use crate::router::Route;
 const MIN_MEASURED_TIME: Duration = Duration::from_millis(100);
 /// At this, the measurement so far loses half of its weight.
 const MAX_MEASURED_TIME: Duration = Duration::from_millis(500);
+/// A queue that refills this soon after its last departure keeps its measurement, and stays standing. Refusals
+/// often empty it, and without a rate it would then admit everything for `MIN_MEASURED_TIME`.
+const MAX_EMPTY_TIME: Duration = Duration::from_millis(200);
 
 /// A request with more time than this is ordered as if it had this much, which bounds how long it is overtaken.
 const MAX_ORDERED_TIME: Duration = Duration::from_secs(1);
@@ -38,7 +41,7 @@ pub(crate) struct Queue {
     /// The first insertion since the queue was last empty, and whether a later one found it standing.
     started_at: Option<Instant>,
     is_standing: bool,
-    /// The departures since the queue was last empty, the time between them, and the latest.
+    /// The departures since the queue was last idle, the time between them, and the latest.
     departure_count: f64,
     measured_time: Duration,
     departed_at: Option<Instant>,
@@ -49,6 +52,12 @@ pub(crate) struct Queue {
 impl Queue {
     /// Adds a request, unless it is queued already.
     pub fn insert_request(&mut self, id: u64, route: &Route, now: Instant) {
+        if self.ids.is_empty() {
+            self.started_at = None;
+            if self.departed_at.take().is_none_or(|time| now - time > MAX_EMPTY_TIME) {
+                *self = Self::default();
+            }
+        }
         self.is_standing |= now - *self.started_at.get_or_insert(now) > MAX_BURST_TIME;
         let deadline_key = compute_deadline_key(id, route);
         if !self.is_standing {
@@ -78,9 +87,6 @@ impl Queue {
         self.ids.remove(&compute_deadline_key(id, route));
         if self.is_standing {
             self.ids.remove(&compute_arrival_key(id, route));
-        }
-        if self.ids.is_empty() {
-            *self = Self::default();
         }
     }
 
@@ -138,6 +144,27 @@ mod tests {
         (0..).zip(&routes).for_each(|(id, route)| queue.insert_request(id, route, later));
         assert_eq!(Vec::from_iter(queue.ids.iter().map(|key| key.1)), [1, 0, 2, 3]);
         (0..).zip(&routes).for_each(|(id, route)| queue.remove_request(id, route));
-        assert!(queue.ids.is_empty() && !queue.is_standing);
+        assert!(queue.ids.is_empty());
+        queue.insert_request(0, &routes[2], later);
+        assert!(!queue.is_standing);
+    }
+
+    #[test]
+    fn keeps_its_rate_only_while_it_refills_soon() {
+        let (mut queue, mut now) = (Queue::default(), Instant::now());
+        let (route, interval) = (create_route(now, 1000), Duration::from_millis(1));
+        (0..500).for_each(|id| queue.insert_request(id, &route, now));
+        for id in 0..500 {
+            now += interval;
+            queue.record_departure(now);
+            queue.remove_request(id, &route);
+        }
+        for (empty_time, expected_ms) in [(MAX_EMPTY_TIME, 99), (2 * MAX_EMPTY_TIME, 0)] {
+            now += empty_time;
+            (0..100).for_each(|id| queue.insert_request(id, &route, now));
+            assert_eq!(queue.estimate_wait().as_millis(), expected_ms, "empty_time={empty_time:?}");
+            queue.record_departure(now);
+            (0..100).for_each(|id| queue.remove_request(id, &route));
+        }
     }
 }

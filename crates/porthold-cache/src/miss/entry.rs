@@ -16,6 +16,7 @@ use super::plan::LoadPlan;
 use super::waits::{WaitSource, WaitTimer};
 use crate::context::CacheContext;
 use crate::metrics::Counter;
+use crate::read_options::ReadOptions;
 
 /// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
 /// half locates the entry, and never has [`DETACH_FLAG`].
@@ -179,10 +180,9 @@ impl Entry {
             }
             Request::Records(request) => {
                 if plan.max_queue_time.is_some() {
-                    let wait = context
-                        .sources
-                        .get_records()
-                        .estimate_wait_with_deadline(request.priority, request.deadline);
+                    let options = ReadOptions { deadline: request.deadline, ..plan.options };
+                    let records = context.sources.get_records();
+                    let wait = limits.estimate_queue_time(records, options, now);
                     self.check_queue_time(context, limits, wait, now)?;
                 }
                 self.wait_timer.start_records_wait(now);
@@ -210,7 +210,7 @@ impl Entry {
         if self.fetch_started_at.is_none() {
             let plan = &self.load.plan;
             let (images, options) = (context.sources.find_images(plan.page), plan.options);
-            let wait = images.estimate_wait_with_deadline(options.priority, options.deadline);
+            let wait = limits.estimate_queue_time(images, options, now);
             self.check_queue_time(context, limits, wait, now)?;
             self.fetch_started_at = Some(now);
             self.is_latency_sample = images.estimate_wait(options.priority).is_zero();

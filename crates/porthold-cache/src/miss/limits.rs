@@ -3,12 +3,12 @@
 //! The cache has no window, queue or retry budget: those belong to its sources. See
 //! `journal/design/load-state-machine.md` and `journal/design/waiting-memory.md`.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use porthold_core::{Error, Lsn, PageId, Priority, Result, prefetch_line_for_write};
+use porthold_core::{Error, Lsn, PageId, Priority, Result, Source, prefetch_line_for_write};
 use tokio::time::Instant;
 
+use super::overload::Overload;
 use crate::context::CacheContext;
 use crate::metrics::Counter;
 use crate::read_options::ReadOptions;
@@ -33,9 +33,8 @@ const MIN_RECORD_LIMIT_BYTES: usize = 4 << 20;
 const WAIT_DIVISOR: u32 = 2;
 /// The same for a commit or a query's first miss in a standing overload. See `journal/design/admission.md`.
 const NEW_WORK_WAIT_DIVISOR: u32 = 8;
-/// An overload is standing once refusals have recurred for this time, with no longer gap than this.
-const MAX_BURST_TIME: Duration = Duration::from_secs(2);
-const REFUSAL_MEMORY: Duration = Duration::from_millis(500);
+/// The same for any other read. On an untagged connection, each step of a query that only hits waits as long.
+const STARTED_WORK_WAIT_DIVISOR: u32 = 4;
 /// A prime, because records of equal length make LSNs multiples of it.
 const ADMITTED_LSN_COUNT: usize = 4093;
 
@@ -67,8 +66,8 @@ pub(crate) struct LoadLimits {
     shards: Box<[ShardCounts]>,
     /// The misses that wait for the page service to catch up.
     pub(super) wait_count: usize,
-    /// By priority, when the current run of refusals counts as a standing overload.
-    overloads: [Option<Range<Instant>>; 3],
+    /// By priority.
+    overloads: [Option<Overload>; 3],
     /// The LSNs of recently admitted reads, each at its remainder.
     admitted_lsns: Box<[Lsn]>,
     record_bytes: usize,
@@ -124,9 +123,30 @@ impl LoadLimits {
         let ReadOptions { deadline, priority } = options;
         let is_started = priority == Priority::Demand
             && (is_for_peer || self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] == lsn);
-        let is_standing = self.overloads[priority as usize].iter().any(|it| it.contains(&now));
-        let divisor = if is_standing && !is_started { NEW_WORK_WAIT_DIVISOR } else { WAIT_DIVISOR };
+        let divisor = match (self.is_overload_standing(priority, now), is_started) {
+            (false, _) => WAIT_DIVISOR,
+            (true, false) => NEW_WORK_WAIT_DIVISOR,
+            (true, true) => STARTED_WORK_WAIT_DIVISOR,
+        };
         (deadline - now) / divisor
+    }
+
+    fn is_overload_standing(&self, priority: Priority, now: Instant) -> bool {
+        self.overloads[priority as usize].as_ref().is_some_and(|it| it.is_standing(now))
+    }
+
+    /// Returns the wait at `source` by which a read is admitted. In a standing overload that is the whole
+    /// queue's, since a read that overtakes it makes those that were admitted before it late.
+    pub(crate) fn estimate_queue_time<Request, Reply>(
+        &self,
+        source: &dyn Source<Request, Reply>,
+        options: ReadOptions,
+        now: Instant,
+    ) -> Duration {
+        match self.is_overload_standing(options.priority, now) {
+            true => source.estimate_wait(options.priority),
+            false => source.estimate_wait_with_deadline(options.priority, options.deadline),
+        }
     }
 
     pub(crate) fn record_admission(
@@ -138,9 +158,13 @@ impl LoadLimits {
     ) {
         let overload = &mut self.overloads[priority as usize];
         if is_refused {
-            overload.take_if(|it| it.end < now);
-            overload.get_or_insert(now + MAX_BURST_TIME..now).end = now + REFUSAL_MEMORY;
-        } else if priority == Priority::Demand {
+            overload.take_if(|it| it.has_ended(now));
+            return overload.get_or_insert_with(|| Overload::new(now)).record_refusal(now);
+        }
+        if let Some(overload) = overload {
+            overload.record_admission();
+        }
+        if priority == Priority::Demand {
             self.admitted_lsns[lsn.0 as usize % ADMITTED_LSN_COUNT] = lsn;
         }
     }

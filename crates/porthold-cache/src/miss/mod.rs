@@ -26,6 +26,7 @@ mod fragment;
 mod inbox;
 mod limits;
 mod load;
+mod overload;
 mod plan;
 mod roll_forward;
 mod sharing;

@@ -3,8 +3,6 @@
 //!
 //! A copy source may spare a miss those queues. Such a miss is refused only once it has got no copy.
 
-use std::time::Duration;
-
 use porthold_core::{Lsn, Result};
 use tokio::time::Instant;
 
@@ -61,19 +59,11 @@ fn admit_miss(
     if !miss.candidates.is_empty() {
         miss.max_queue_time = Some(max_queue_time);
     }
-    let is_late = |wait: Duration| wait > max_queue_time;
-    let is_image_late = is_late(
-        context
-            .sources
-            .find_images(page)
-            .estimate_wait_with_deadline(options.priority, options.deadline),
-    );
-    let are_records_late = is_late(
-        context
-            .sources
-            .get_records()
-            .estimate_wait_with_deadline(options.priority, options.deadline),
-    );
+    let (limits, sources) = (&state.loads.limits, &context.sources);
+    let is_image_late =
+        limits.estimate_queue_time(sources.find_images(page), options, now) > max_queue_time;
+    let are_records_late =
+        limits.estimate_queue_time(sources.get_records(), options, now) > max_queue_time;
     if !(is_image_late || are_records_late)
         || state.loads.find_load(page).is_some()
         || state.pool.find_current_frame(page).is_some()

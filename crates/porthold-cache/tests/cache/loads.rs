@@ -344,6 +344,29 @@ async fn reads_waiting_on_a_paused_shard_get_no_read_of_another_refused() {
     assert_eq!(join_all(reads).await, vec![Ok(vec![0; 4]); 3000]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn overload_is_standing_early_only_if_most_reads_are_refused() {
+    for (admissions_per_refusal, expected) in [(2, false), (0, true)] {
+        let (fixture, service) = &create_fixture(true);
+        let mut pages = (1..).map(|index| 4 * index);
+        let mut is_refused = |wait_ms| {
+            *service.sources[0].expected_wait.lock() = Duration::from_millis(wait_ms);
+            let result = read_bytes(fixture, pages.next(), 0, Priority::Demand).now_or_never();
+            matches!(result, Some(Err(Error::Overloaded { .. })))
+        };
+        assert!(!is_refused(0));
+        for _ in 0..30 {
+            assert!(is_refused(501));
+            assert!((0..admissions_per_refusal).all(|_| !is_refused(500)));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        // These reads have the LSN of an admitted one, so they count as later steps.
+        assert_eq!([is_refused(251), is_refused(250)], [expected, false]);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        assert!(!is_refused(500));
+    }
+}
+
 /// A known issue: see `journal/bugs/compute/standing-overload-refuses-early.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a wait of a quarter of the timeout was refused")]
