@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
-use porthold_core::{Deadline, DivergenceLatch, Error, Lsn, LsnGaps, PageId, Result};
+use porthold_core::{Deadline, DivergenceLatch, Error, Lsn, LsnGaps, Result};
 use tokio::runtime::Handle;
 
 use crate::config::CacheConfig;
@@ -120,10 +120,5 @@ impl CacheContext {
 
     pub(crate) fn describe_replay_timeout(&self, need_lsn: Lsn) -> Error {
         Error::Timeout { waiting_on: "replay".into(), need_lsn, have_lsn: self.get_visible_lsn() }
-    }
-
-    pub(crate) fn describe_fetch_timeout(&self, page: PageId, need_lsn: Lsn) -> Error {
-        let have_lsn = self.services.pages.get_applied_lsn(page).unwrap_or(need_lsn);
-        Error::Timeout { waiting_on: "page-service".into(), need_lsn, have_lsn }
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use porthold_core::Result;
+use porthold_core::{Error, Result};
 use porthold_routing::DeadlineKey;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -17,6 +17,7 @@ use super::waits::{WaitSource, WaitTimer};
 use crate::context::CacheContext;
 use crate::metrics::Counter;
 use crate::read_options::ReadOptions;
+use crate::read_source::ReadSource;
 
 /// A sequence number in the high half, so that a late or repeated reply matches no later load. The low
 /// half locates the entry, and never has [`DETACH_FLAG`].
@@ -161,7 +162,7 @@ impl Entry {
     ) -> Result<()> {
         let plan = &self.load.plan;
         if now >= plan.options.deadline || self.waiters.is_empty() {
-            return Err(context.describe_fetch_timeout(plan.page, plan.required_lsn));
+            return Err(self.describe_timeout(context, now));
         }
         match request {
             Request::Copy { source, .. } => {
@@ -196,6 +197,18 @@ impl Entry {
             Request::Completion => {}
         }
         Ok(())
+    }
+
+    /// Returns the error for a deadline that passes at `now`. It names the source that took the longest.
+    #[cold]
+    pub(super) fn describe_timeout(&self, context: &CacheContext, now: Instant) -> Error {
+        let source = self.wait_timer.find_slowest_source(self.waiters.waits, now);
+        let source = source.unwrap_or_else(|| match self.load.predict_source() {
+            ReadSource::Wait => WaitSource::PAGE_SERVICE_LAG,
+            ReadSource::LogRecords | ReadSource::SurvivingImage => WaitSource::LOG_RECORDS,
+            _ => WaitSource::PAGE_SERVICE,
+        });
+        source.describe_timeout(context, &self.load.plan)
     }
 
     /// Admits a request to the page service, which `must_wait` for it to catch up or not.

@@ -33,7 +33,6 @@ pub(crate) struct Join {
     pub(crate) tag: Tag,
     /// When the miss leaves the load.
     pub(crate) leave_at: Instant,
-    page: PageId,
     required_lsn: Lsn,
     load_deadline: Instant,
     is_weaker: bool,
@@ -65,14 +64,13 @@ impl Join {
         (required_lsn <= lsn && (policy == JoinPolicy::Any || !is_weaker)).then_some(Self {
             tag: entry.tag,
             leave_at,
-            page,
             required_lsn,
             load_deadline,
             is_weaker,
         })
     }
 
-    /// Returns the policy of the next attempt, after the miss left the load or that failed with
+    /// Returns the policy of the next attempt, after the miss left the load or that failed, with
     /// `error`. An error is final for the miss, whose read has `deadline`.
     pub(crate) fn choose_retry(
         &self,
@@ -82,7 +80,10 @@ impl Join {
     ) -> Result<JoinPolicy> {
         let now = Instant::now();
         if now >= deadline {
-            return Err(context.describe_fetch_timeout(self.page, self.required_lsn));
+            // Any other error may be specific to the load's LSN.
+            let timeout = error.filter(|error| matches!(error, Error::Timeout { .. }));
+            return Err(timeout
+                .unwrap_or_else(|| Error::from_no_reply("shared-load", self.required_lsn, None)));
         }
         if self.is_weaker || now >= self.load_deadline {
             context.metrics.add(Counter::AbandonedSharedMisses, usize::from(self.is_weaker));

@@ -11,7 +11,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use porthold_core::metrics::Registry;
 use porthold_core::{
-    Lsn, PageId, Priority, Result, prefetch_line, prefetch_line_for_write, prefetch_value,
+    Error, Lsn, PageId, Priority, Result, prefetch_line, prefetch_line_for_write, prefetch_value,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -309,6 +309,18 @@ impl LoadTable {
             None => entry.waiters.first.take(),
         });
         waiter.is_some()
+    }
+
+    /// Returns the error of a waiter whose deadline passes at `now`, if its load is in progress.
+    pub(crate) fn describe_timeout(
+        &self,
+        context: &CacheContext,
+        key: WaiterKey,
+        now: Instant,
+    ) -> Option<Error> {
+        let (slab_index, slab_key) = locate_entry(key.tag);
+        let entry = self.slabs[slab_index].get(slab_key).filter(|entry| entry.tag == key.tag)?;
+        Some(entry.describe_timeout(context, now))
     }
 
     pub(crate) fn collect_metrics(&self, registry: &mut Registry) {

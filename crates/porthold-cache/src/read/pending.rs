@@ -192,11 +192,16 @@ impl PendingRead {
                 let (Some(key), Some(join)) = (miss.waiter_key, &miss.join) else { continue };
                 if now < join.leave_at {
                     lower_instant(&mut self.next_leave_at, join.leave_at);
-                } else if self.cache.state.lock().loads.remove_waiter(key) {
+                    continue;
+                }
+                let cache = &self.cache;
+                let loads = &mut cache.state.lock().loads;
+                if loads.remove_waiter(key) {
+                    let timeout = loads.describe_timeout(&cache.context, key, now);
                     miss.waiter_key = None;
                     self.pending_count -= 1;
                     let policy =
-                        join.choose_retry(&self.cache.context, None, self.options.deadline)?;
+                        join.choose_retry(&cache.context, timeout, self.options.deadline)?;
                     self.misses.push(self.misses[index].create_retry(policy));
                 }
             }

@@ -66,6 +66,31 @@ async fn global_floor_sends_unchanged_pages_to_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn timeout_of_a_shared_load_names_the_source_that_it_waited_for() {
+    for (case, expected) in [
+        ("silent log", "TIMEOUT waiting_on=log cause=no-reply"),
+        ("silent page service", "TIMEOUT waiting_on=page-service cause=no-reply"),
+        ("no roll-forward", "TIMEOUT waiting_on=page-service need_lsn="),
+    ] {
+        let config = CacheConfig { roll_forward: case != "no roll-forward", ..create_config(64) };
+        let (fixture, _) = create_lagging_fixture(config);
+        match case {
+            "silent log" => fixture.log.gates().page_changes.requests.hold_all(),
+            "silent page service" => fixture.pages.gates().requests.hold_all(),
+            _ => {}
+        }
+        let read_page = async |timeout_seconds| {
+            let deadline = tokio::time::Instant::now() + Duration::from_secs(timeout_seconds);
+            let snapshot = fixture.cache.snapshot();
+            snapshot.read(PageId(7), 0, &mut [0; 8], ReadOptions::new(deadline)).await
+        };
+        let (_, joined_result) = tokio::join!(biased; read_page(10), read_page(1));
+        let message = joined_result.unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{case}: {message}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn changed_page_times_out_without_records() {
     for case in ["disabled", "unsupported", "down", "silent"] {
         let config = CacheConfig { roll_forward: case != "disabled", ..create_config(64) };
