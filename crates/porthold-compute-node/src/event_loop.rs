@@ -26,6 +26,7 @@ use crate::metrics::Counter;
 use crate::packing::Packer;
 use crate::port::{LoopState, PortState};
 use crate::queue_delay::RoundTimer;
+use crate::read_backlog::ReadBacklogClock;
 use crate::ring::{Operation, RING_ENTRIES, Ring};
 use crate::session::{Scratch, Session, SessionState};
 use crate::socket::Socket;
@@ -137,6 +138,7 @@ struct EventLoop<'a> {
     batched_input: Vec<u8>,
     ring: Ring,
     round_timer: RoundTimer,
+    backlog_clock: ReadBacklogClock,
     events: Events,
     receive_buffer: Vec<u8>,
     scratch: Scratch,
@@ -177,6 +179,7 @@ pub(crate) async fn run_event_loop(
         batched_input: vec![0; RING_ENTRIES * MAX_BATCHED_INPUT_BYTES],
         ring: Ring::new(port.limits.allows_io_uring),
         round_timer: RoundTimer::new(Instant::now()),
+        backlog_clock: ReadBacklogClock::default(),
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
         scratch: Scratch::default(),
@@ -236,6 +239,7 @@ pub(crate) async fn run_event_loop(
                 Ordering::Relaxed,
             );
             event_loop.transfer = plan_transfer(state, &port.loops);
+            event_loop.exchange_backlog_waits();
             packer.handle_interval(Instant::now());
             event_loop.close_abandoned_connections(Instant::now());
             event_loop.retry_blocked_input();
@@ -343,9 +347,9 @@ impl<'a> EventLoop<'a> {
         for _ in 0..turn_count {
             let Some((_, key)) = self.round.pop_front_if(|_| now < end) else { break };
             self.execute_turn(key, now);
-            now = Instant::now();
+            let start = std::mem::replace(&mut now, Instant::now());
             if let Some(connection) = self.connections.get_mut(key) {
-                connection.record_latencies(now);
+                connection.record_latencies(&mut self.backlog_clock, start, now);
             }
         }
         self.finish_turns();
@@ -374,7 +378,12 @@ impl<'a> EventLoop<'a> {
     fn execute_turn(&mut self, key: usize, now: Instant) {
         let keeps_capacity = self.can_keep_capacity();
         let Some(connection) = self.connections.get_mut(key) else { return };
-        connection.execute_turn(&mut self.round_timer, now, &mut self.scratch);
+        connection.execute_turn(
+            &mut self.round_timer,
+            &mut self.backlog_clock,
+            now,
+            &mut self.scratch,
+        );
         if self.scratch.tagged_request_count >= MIN_SPIN_REQUESTS
             && let Some(spin_end) = &mut self.spin_end
         {
@@ -456,6 +465,13 @@ impl<'a> EventLoop<'a> {
         let session = Session::new(session, self.port, &self.state.counters);
         let waker = Arc::new(ConnectionWaker { key, queue: self.ready.clone() }).into();
         self.connections.insert(Connection::new(socket, session, &self.port.limits, waker));
+    }
+
+    fn exchange_backlog_waits(&mut self) {
+        let wait = std::mem::take(&mut self.backlog_clock.longest_wait);
+        self.state.backlog_wait_ms.store(wait.as_millis() as u64, Ordering::Relaxed);
+        let waits_ms = self.port.loops.iter().map(|it| it.backlog_wait_ms.load(Ordering::Relaxed));
+        self.backlog_clock.port_wait = Duration::from_millis(waits_ms.max().unwrap_or(0));
     }
 
     fn can_keep_capacity(&self) -> bool {

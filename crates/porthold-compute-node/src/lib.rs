@@ -41,6 +41,7 @@ mod port;
 mod prewarm;
 mod queue_delay;
 mod read;
+mod read_backlog;
 mod relay_network;
 mod ring;
 mod session;

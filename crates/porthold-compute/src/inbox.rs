@@ -4,11 +4,14 @@
 //! commits here under a short lock, and one task evaluates many at a time. See
 //! `journal/design/commit-pipeline.md`.
 
+use std::collections::VecDeque;
+
 use porthold_core::{Epoch, Error, Lsn, PageId, Result};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::sequencer::{Decision, OVERLOADED, PreparedCommit};
+use crate::sequencer_delay::SequencerDelay;
 use crate::waiting_commits::{Ticket, WaitingCommits};
 
 /// The memory of the queued commits at which new ones are refused.
@@ -47,15 +50,19 @@ pub(crate) struct Inbox {
     /// The epoch that accepts requests, if there is one.
     epoch: Option<Epoch>,
     requests: Vec<Request>,
+    /// The commits that an earlier round has left. They precede `requests`.
+    left_commits: VecDeque<(PreparedCommit, ReplySender)>,
+    /// The commits of both.
     commit_count: usize,
     /// The operations of those commits.
     operation_count: usize,
     /// The value of `commit_count` that wakes the driver.
     wakeup_count: usize,
-    /// The memory of the commits in `requests`.
+    /// The memory of those commits.
     memory_bytes: usize,
     ticket_count: u64,
-    /// They precede `requests`.
+    pub delay: SequencerDelay,
+    /// They precede `left_commits`.
     pub waiting: WaitingCommits,
 }
 
@@ -96,6 +103,7 @@ impl Inbox {
         commit.ticket = ticket;
         self.commit_count += 1;
         self.operation_count += commit.transaction.operations.len();
+        self.delay.record_arrival(commit.transaction.operations.len());
         self.memory_bytes += commit.estimate_memory_bytes();
         self.requests.push(Request::Commit(commit, sender));
         (ticket, self.commit_count == self.wakeup_count)
@@ -117,8 +125,9 @@ impl Inbox {
             Request::Commit(_, sender) => Some(sender),
             _ => None,
         });
+        let left = self.left_commits.into_iter().map(|(_, sender)| sender);
         // A caller may have timed out.
-        waiting.chain(new).for_each(|sender| drop(sender.send(Reply::NotPrimary)));
+        waiting.chain(left).chain(new).for_each(|sender| drop(sender.send(Reply::NotPrimary)));
     }
 
     /// Sets how many commits wake the driver, and returns whether that many are queued already.
@@ -134,22 +143,28 @@ impl Inbox {
         mut buffer: Vec<Request>,
         max_operation_count: usize,
     ) -> Vec<Request> {
-        if self.operation_count <= max_operation_count {
+        if self.operation_count <= max_operation_count && self.left_commits.is_empty() {
             (self.commit_count, self.operation_count, self.memory_bytes) = (0, 0, 0);
+            self.delay.record_round(0);
             return std::mem::replace(&mut self.requests, buffer);
         }
-        let mut taken_count = 0;
-        buffer.extend(self.requests.extract_if(.., |request| {
-            let Request::Commit(commit, _) = request else { return true };
-            let is_taken = taken_count < max_operation_count;
-            if is_taken {
-                taken_count += commit.transaction.operations.len();
-                self.commit_count -= 1;
-                self.memory_bytes -= commit.estimate_memory_bytes();
+        for request in self.requests.drain(..) {
+            match request {
+                Request::Commit(commit, sender) => self.left_commits.push_back((commit, sender)),
+                request => buffer.push(request),
             }
-            is_taken
-        }));
+        }
+        let mut taken_count = 0;
+        while taken_count < max_operation_count
+            && let Some((commit, sender)) = self.left_commits.pop_front()
+        {
+            taken_count += commit.transaction.operations.len();
+            self.commit_count -= 1;
+            self.memory_bytes -= commit.estimate_memory_bytes();
+            buffer.push(Request::Commit(commit, sender));
+        }
         self.operation_count -= taken_count;
+        self.delay.record_round(self.operation_count);
         buffer
     }
 }

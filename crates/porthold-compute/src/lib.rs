@@ -53,6 +53,7 @@ mod queue_delay;
 mod replay;
 mod scheduling;
 mod sequencer;
+mod sequencer_delay;
 mod shared;
 mod snapshot;
 mod transaction;

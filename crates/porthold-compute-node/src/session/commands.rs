@@ -20,7 +20,6 @@ use crate::limits::MAX_OPERATIONS;
 use crate::local_readers::ForwardedCommand;
 use crate::metrics::{Counter, RequestKind};
 use crate::port::PortState;
-use crate::queue_delay::QUERY_DELAY_FACTOR;
 use crate::read::{ReadData, ReadProgress, ReadRequest};
 use crate::slow_log::SlowLogCommand;
 
@@ -43,7 +42,7 @@ impl<'a> Session<'a> {
         parse_request(request)?;
         // An `AT` read usually continues a query, whose earlier steps a refusal would waste.
         if !matches!(request.position, Position::At(_)) {
-            self.admit_new_work(request.timeout, QUERY_DELAY_FACTOR)?;
+            self.admit_query(request.timeout, is_pipelined)?;
         }
         let reply_bytes = request.estimate_reply_bytes();
         if !self.reserve_for_command(reply_bytes, output)? {

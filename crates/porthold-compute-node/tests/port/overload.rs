@@ -3,9 +3,9 @@
 use std::sync::mpsc;
 use std::time::Duration;
 
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
-use crate::fixture::{Client, Server, Value, encode_commands, wait_until};
+use crate::fixture::{Client, Server, TEST_TIMEOUT, Value, encode_commands, wait_until};
 
 /// Sends `lines` while every worker is blocked, and resumes the workers after `duration`.
 async fn send_during_stall(server: &Server, client: &mut Client, lines: &str, duration: Duration) {
@@ -85,6 +85,32 @@ async fn sheds_the_backlog_of_one_connection_only_if_it_is_tagged() {
     slow_workers(&server, Duration::from_millis(20));
     assert_eq!(count_refusals(&server, "PAGE.READ MIN 0 TIMEOUT 1000 1 0 0", 60_000).await, 0);
     assert!(count_refusals(&server, "TAG 1 PAGE.READ MIN 0 TIMEOUT 1000 1 0 0", 60_000).await > 0);
+}
+
+/// The rounds stay short, so only the time in the backlogs shows the overload.
+#[tokio::test]
+async fn sheds_untagged_reads_whose_backlogs_compete_for_a_worker() {
+    let server = Server::start_primary().await;
+    let requests = &b"PAGE.READ MIN 0 TIMEOUT 4000 FORMAT LSN\r\n".repeat(10_000);
+    let read_until_refused = async || {
+        let (mut reader, mut writer) = tokio::io::split(server.connect().await.0);
+        let mut buffer = vec![0; 1 << 20];
+        tokio::select! {
+            () = async { while writer.write_all(requests).await.is_ok() {} } => panic!("the write failed"),
+            () = async {
+                loop {
+                    let length = reader.read(&mut buffer).await.unwrap();
+                    assert!(length > 0, "the connection ended");
+                    if buffer[..length].contains(&b'-') {
+                        break;
+                    }
+                }
+            } => {}
+        }
+    };
+    let pipelines = futures::future::select_all((0..32).map(|_| Box::pin(read_until_refused())));
+    tokio::time::timeout(TEST_TIMEOUT, pipelines).await.expect("no read was refused");
+    assert!(server.get_metric("port_shed_commands_total") > 0);
 }
 
 #[tokio::test]

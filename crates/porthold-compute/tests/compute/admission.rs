@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use porthold_compute::{Operation, Transaction};
+use porthold_compute::{Compute, Operation, Transaction};
 use porthold_core::{Deadline, Error, PageId};
 use tokio::time::{interval, sleep};
 
@@ -74,6 +74,45 @@ async fn slow_log_commits_at_its_capacity_and_recovers_at_once() {
         rate.store(2 * COMMITS_PER_SECOND, Ordering::Relaxed);
         assert_eq!(offer_commits(&primary, 2 * TIMEOUT, TIMEOUT).await, (100, 0));
     }
+}
+
+/// The clock advances while the driver yields, so the sequencer has a limited rate in virtual time.
+#[tokio::test(start_paused = true)]
+async fn saturated_sequencer_refuses_the_excess_and_recovers_at_once() {
+    let primary = Cluster::new().start_primary().await;
+    let operations = Vec::from_iter((0..1024).map(|value| create_write(1, value)));
+    let run_commit = async |compute: Compute, operations| {
+        let start = Deadline::now();
+        let deadline = start + Duration::from_secs(1);
+        // As the client port does.
+        if !compute.can_sequence(deadline) {
+            return Err(Error::Overloaded { retry_after_ms: 20 });
+        }
+        compute.commit(Transaction::without_resend(operations), deadline).await?;
+        Ok(start.elapsed())
+    };
+    let offer_load = async |commits_per_turn| {
+        let mut commits = Vec::new();
+        for _ in 0..300 {
+            for _ in 0..commits_per_turn {
+                commits.push(tokio::spawn(run_commit(primary.compute.clone(), operations.clone())));
+            }
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+        futures::future::try_join_all(commits).await.unwrap()
+    };
+    let results = offer_load(50).await;
+    let mut latencies = Vec::new();
+    for result in &results[results.len() / 2..] {
+        match result {
+            Ok(latency) => latencies.push(*latency),
+            Err(error) => assert!(matches!(error, Error::Overloaded { .. }), "{error}"),
+        }
+    }
+    let (success_count, max_latency) = (latencies.len(), latencies.iter().max().unwrap());
+    assert!(success_count >= 300, "success_count={success_count}");
+    assert!(*max_latency < Duration::from_millis(250), "max_latency={max_latency:?}");
+    assert!(offer_load(1).await.iter().all(Result::is_ok));
 }
 
 #[tokio::test(start_paused = true)]

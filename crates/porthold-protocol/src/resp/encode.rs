@@ -50,6 +50,10 @@ pub trait RespBuffer {
 
     /// Appends an error reply.
     fn put_error(&mut self, error: &Error) {
+        // An overloaded node sends more of these than of any other reply.
+        if matches!(error, Error::Overloaded { retry_after_ms: 20 }) {
+            return self.put_line(b'-', "OVERLOADED retry_after_ms=20");
+        }
         // Messages from other nodes may span lines, which would end the reply early.
         self.put_line(b'-', &error.to_string().replace(['\r', '\n'], " "));
     }
