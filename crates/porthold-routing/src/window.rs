@@ -8,6 +8,8 @@
 //!    almost nothing until one is timely.
 //! 3. A queue grows gradually, keeps its order, and can be drained. So a step in the latency, the
 //!    time by which replies overtake each other or wait unread, and what a drain leaves are not queueing.
+//! 4. With many clients, even one request from each is a queue. So a base that a drain has left may
+//!    be a queue, and a small limit then grows slowly.
 
 use std::time::Duration;
 
@@ -43,6 +45,10 @@ const MIN_STEP_SECONDS: f64 = 0.01;
 const DRAIN_MEMORY: Duration = Duration::from_secs(1);
 /// The lowest latency of a run of late replies that lasts this long becomes the base.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// While that base may be a queue, a timely reply adds this times the limit's square root. It no longer may
+/// once the limit has reached `CONFIRMING_LIMIT`, the base has fallen to the target, or replies overtake each other.
+const PROBING_GAIN: f64 = 0.05;
+const CONFIRMING_LIMIT: f64 = 8.0;
 
 /// Consecutive replies, and the range of their latencies.
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +96,7 @@ pub(crate) struct Window {
     steps_resume_at: Option<Instant>,
     target_seconds: f64,
     base_seconds: f64,
+    may_base_be_queue: bool,
     /// When the newest answered attempt was sent, and the moving average of how much older each was.
     newest_sent_at: Option<Instant>,
     reordering_seconds: f64,
@@ -130,8 +137,9 @@ impl Window {
         // The spread of this process's own stall must not make a step stable.
         self.step.take_if(|step| !step.is_stable && stall.as_secs_f64() > JITTER_SECONDS);
         self.update_base(sent_at, seconds, spread_seconds, reordering, now);
+        let base_share = if self.may_base_be_queue { 0.0 } else { TARGET_BASE_SHARE };
         let delay_ratio = (seconds - self.base_seconds - spread_seconds)
-            / (self.target_seconds + TARGET_BASE_SHARE * self.base_seconds);
+            / (self.target_seconds + base_share * self.base_seconds);
         if delay_ratio <= 1.0 {
             return self.raise_limit(delay_ratio, now);
         } else if reordering > MIN_RUN_TIME {
@@ -201,7 +209,11 @@ impl Window {
         }
         if let Some(run) = self.late_run.take_if(|run| sent_at >= run.start + DRAIN_TIMEOUT) {
             self.base_seconds = run.min_seconds;
+            self.may_base_be_queue = true;
         }
+        self.may_base_be_queue &= self.limit < CONFIRMING_LIMIT
+            && self.base_seconds > self.target_seconds
+            && spread_seconds <= 2.0 * JITTER_SECONDS;
     }
 
     fn raise_limit(&mut self, delay_ratio: f64, now: Instant) {
@@ -211,7 +223,9 @@ impl Window {
             self.limit = (self.limit + rate * self.last_seconds / 2.0).min(MAX_LIMIT);
             self.steps_resume_at = Some(now + DRAIN_MEMORY);
         }
-        if self.limit < (2.0 * self.in_flight as f64).clamp(IDLE_LIMIT, MAX_LIMIT) {
+        if self.may_base_be_queue {
+            self.limit += PROBING_GAIN * (1.0 - delay_ratio.max(0.0)) * self.limit.sqrt();
+        } else if self.limit < (2.0 * self.in_flight as f64).clamp(IDLE_LIMIT, MAX_LIMIT) {
             let is_doubling = Some(now) >= self.doubling_resumes_at;
             let gain = f64::from(is_doubling) * (1.0 - 0.75 * delay_ratio.max(0.0));
             // A small limit grows by a larger factor, which moves clients toward equal shares.

@@ -188,9 +188,7 @@ fn jitter_never_fails_a_light_client_with_other_seeds() {
     assert_eq!(count_failures_under_jitter(926, 50.0), 0, "a light client's requests failed");
 }
 
-/// A known issue: see `journal/bugs/compute/light-fleet-starves-commits.md`.
 #[test]
-#[should_panic(expected = "measure_goodput(Commit")]
 fn fleet_of_light_clients_yields_a_link_to_commits() {
     let history = simulate(&create_fleet(1000.0, 100, 5000.0), 2, 8.0, |_, time| {
         if time < 1.0 { HEALTHY } else { limit_links(3000.0) }
@@ -205,6 +203,16 @@ fn commits_keep_their_latency_on_a_full_link_with_other_seeds() {
     for seed in 7..=100 {
         set_seed(seed);
         queries_of_other_clients_yield_a_link_to_commits();
+    }
+}
+
+#[test]
+fn other_fleets_of_light_clients_yield_a_link_to_commits() {
+    for (replica_count, capacity) in [(70, 3000.0), (100, 2000.0), (200, 3000.0)] {
+        let history = simulate(&create_fleet(1000.0, replica_count, 5000.0), 2, 8.0, |_, time| {
+            if time < 1.0 { HEALTHY } else { limit_links(capacity) }
+        });
+        assert_within!(history.measure_goodput(Commit, 4.0..8.0) / 1000.0, 0.95..);
     }
 }
 
