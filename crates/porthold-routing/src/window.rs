@@ -38,6 +38,8 @@ const MIN_RUN_COUNT: u32 = 5;
 const MIN_RUN_TIME: Duration = Duration::from_millis(20);
 /// A latency is stable while it stays within this share.
 const STABLE_SHARE: f64 = 0.15;
+/// An unstable step is given up only after this many replies, since a few may not show their jitter.
+const MIN_UNSTABLE_COUNT: u32 = 10;
 /// A step is a jump by this much, to a latency that is stable for a round trip. It is the same for
 /// every priority, so that their bases agree.
 const MIN_STEP_SECONDS: f64 = 0.01;
@@ -200,7 +202,7 @@ impl Window {
                 _ => spread_seconds,
             };
             *is_stable = run.max_seconds <= run.min_seconds * (1.0 + STABLE_SHARE) + spread_seconds;
-            if is_complete {
+            if is_complete && (*is_stable || run.count >= MIN_UNSTABLE_COUNT) {
                 if *is_stable {
                     self.base_seconds = run.min_seconds;
                 }

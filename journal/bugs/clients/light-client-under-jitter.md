@@ -25,8 +25,13 @@ failures before, and 2 do now. `jitter_never_fails_a_light_client` fails without
 | That, an unstable step stays open for 32 replies, and decreases enter the mean spread | 0 of 3,000 | Commits kept 52 to 83% of their ideal in three tests |
 | The fix, and a step's longest reordering becomes the mean | 1 of 6,000, against 3 | The suite had 2 failures in 12 seeds, against 1 in 24 before |
 
-**Still open.** Three seeds of 2,000 fail, and `jitter_never_fails_a_light_client_with_other_seeds` has one. And with seed 7, commits' p90 on a full link is 163 ms for a bound
+**Still open.** Three seeds of 2,000 failed after that, and a few still do. And with seed 7, commits' p90 on a full link is 163 ms for a bound
 of 150, in `commits_keep_their_latency_on_a_full_link_with_other_seeds`. Both are expected to fail.
 
 In seed 7, a window's first late reply looks like a step, so it does not hold, and reaches 278 requests while the other seven hold at 120 to 153. Holding at every first late reply, and growing while the
 step is stable, lowered the worst p90 of 60 seeds to 67 ms. But it failed `fleet_that_starts_into_overload_leaves_the_link_to_commits`, and the suite in more of the other seeds, so it was dropped.
+
+**Third fix.** In seed 926 the step was given up as unstable at its seventh reply, and the reordering that explained it came with the ninth. An unstable step now stays open for 10 replies.
+One seed of 6,000 fails, against 3 of 2,000, and `jitter_never_fails_a_light_client_with_other_seeds` has that one. With 16 replies, `fleet_of_light_clients_yields_a_link_to_commits` failed.
+
+Holding the limit at the third late reply of an unstable step passed seed 7, but failed seed 43 instead, so it was dropped. Seed 48 fails either way, with 96.6% of the commits for a bound of 97%.

@@ -9,3 +9,6 @@
 - **Open.** In a queue in order of arrival, two waits of half of the timeout leave no time, so started queries would have to overtake.
   The cache knows them only by their LSN, which most queries share while commits are rare, so they could starve the reads that were admitted as new. That was not built.
 - **Test:** `standing_overload_admits_a_read_that_would_queue_for_under_half_its_timeout` is expected to fail.
+- **On real processes,** at an eighth of the `overload` scenario, half of the remaining time for every read failed 2,099 queries that only hit, against about 1,400, and answered a tenth fewer of the others.
+  On an untagged connection each step waits for the longest miss before it, so no order of the queue helps them. [A later fix](overload-fails-hot-queries.md) therefore shortened the queue further.
+  The manual gives the bounds that apply.
