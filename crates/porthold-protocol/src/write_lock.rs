@@ -54,6 +54,9 @@ pub enum LockRequest<'a> {
     },
     /// Releases the lock, or leaves the queue.
     Release,
+    /// Releases the lock because the writer waits for its node, until its next `Acquire` or `Release`.
+    /// Release 0.5.0 decodes it as `Release`.
+    Yield,
     /// Shows that the writer is running.
     Heartbeat,
     /// A part of the next commit's writes.
@@ -158,6 +161,7 @@ impl<'a> LockRequest<'a> {
                 put_fields(output, ACQUIRE, &[tag, visible_lsn.0, needs_reply.into()], &[]);
             }
             Self::Release => output.put_u8(RELEASE),
+            Self::Yield => output.put_slice(&[RELEASE, 1]),
             Self::Heartbeat => output.put_u8(HEARTBEAT),
             Self::Chunk(writes) => put_fields(output, CHUNK, &[], writes),
             Self::Commit { tag, id, after, timeout, writes } => {
@@ -197,7 +201,8 @@ impl<'a> LockRequest<'a> {
                 let [tag, visible_lsn, needs_reply] = take_fields(&mut body)?;
                 Self::Acquire { tag, visible_lsn: Lsn(visible_lsn), needs_reply: needs_reply != 0 }
             }
-            RELEASE => Self::Release,
+            RELEASE if body.is_empty() => Self::Release,
+            RELEASE => Self::Yield,
             HEARTBEAT => Self::Heartbeat,
             CHUNK => Self::Chunk(body),
             COMMIT => {
@@ -308,6 +313,7 @@ mod tests {
         for request in [
             LockRequest::Acquire { tag: 1, visible_lsn: Lsn(2), needs_reply: true },
             LockRequest::Release,
+            LockRequest::Yield,
             LockRequest::Heartbeat,
             LockRequest::Chunk(b"abc"),
             LockRequest::Commit { tag: 1, id, after: AfterCommit::Keep, timeout, writes: b"de" },

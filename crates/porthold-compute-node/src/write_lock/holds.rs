@@ -9,13 +9,15 @@ use porthold_compute::Compute;
 use porthold_core::{AfterCommit, Deadline, Error, Result};
 use porthold_net::IsolationCause;
 use porthold_protocol::write_lock::{LockReply, LockRequest};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::health::HealthMonitor;
 
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Replay that is behind has stalled once this many checks have found the same LSN.
 const STALLED_CHECK_COUNT: u32 = 5;
+/// The longest that a writer counts as waiting for this node. The health check then knows of a fault.
+const MAX_YIELD_DURATION: Duration = Duration::from_secs(8);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -27,6 +29,8 @@ struct State {
     is_stopping: bool,
     /// Why a holder would wait for this replica, and so delay the writers of every other node.
     isolation: Option<IsolationCause>,
+    /// When a writer gave the lock up to wait for this replica, until that wait ends.
+    yielded_at: Option<Instant>,
 }
 
 /// Counts one hold, until its commit has been answered.
@@ -47,6 +51,9 @@ impl Holds {
         }
         if let Some(cause) = state.isolation {
             return Err(Error::Unavailable(format!("the writer's node is {cause}")));
+        }
+        if state.yielded_at.is_some_and(|instant| instant.elapsed() < MAX_YIELD_DURATION) {
+            return Err(Error::Unavailable("another writer is waiting for this node".into()));
         }
         state.count += 1;
         Ok(HoldGuard(self))
@@ -86,20 +93,42 @@ pub(super) struct ForwardedHold<'a> {
     /// Of the commit that ends the hold.
     commit_tag: Option<u64>,
     guard: Option<HoldGuard<'a>>,
+    yielded_at: Option<Instant>,
+}
+
+impl Drop for ForwardedHold<'_> {
+    fn drop(&mut self) {
+        self.end_yield();
+    }
 }
 
 impl<'a> ForwardedHold<'a> {
     pub fn new(holds: &'a Holds) -> Self {
-        Self { holds, acquire_tag: None, commit_tag: None, guard: None }
+        Self { holds, acquire_tag: None, commit_tag: None, guard: None, yielded_at: None }
+    }
+
+    fn end_yield(&mut self) {
+        if let Some(instant) = self.yielded_at.take() {
+            self.holds.0.lock().yielded_at.take_if(|last| *last == instant);
+        }
     }
 
     pub fn observe_request(&mut self, body: &[u8]) {
         match LockRequest::decode(body) {
-            Ok(LockRequest::Acquire { tag, .. }) => self.acquire_tag = Some(tag),
+            Ok(LockRequest::Acquire { tag, .. }) => {
+                self.end_yield();
+                self.acquire_tag = Some(tag);
+            }
+            Ok(LockRequest::Yield) => {
+                self.guard = None;
+                self.yielded_at = Some(Instant::now());
+                self.holds.0.lock().yielded_at = self.yielded_at;
+            }
             Ok(LockRequest::Commit { tag, after: AfterCommit::Release, .. }) => {
                 self.commit_tag = Some(tag);
             }
             Ok(LockRequest::Release) => {
+                self.end_yield();
                 self.acquire_tag = None;
                 self.guard.take_if(|_| self.commit_tag.is_none());
             }

@@ -133,7 +133,7 @@ impl Session<'_> {
                     self.send_reply(&LockReply::Queued { tag })?;
                 }
             }
-            LockRequest::Release => {
+            LockRequest::Release | LockRequest::Yield => {
                 self.writes = Vec::new();
                 self.lock.release();
             }

@@ -130,6 +130,12 @@ pub trait WriteLock: Send {
     /// Releases the lock, or leaves the queue. It does not wait.
     fn release(&mut self);
 
+    /// Releases the lock in order to wait for a slow read. A replica then refuses the lock to its other
+    /// writers, which would wait too, until the next [`Self::acquire`] or [`Self::release`], or for 8 s.
+    fn yield_lock(&mut self) {
+        self.release();
+    }
+
     /// Commits `writes` on top of the grant, without waiting for the log. The outcome is due within
     /// `timeout`. An empty commit proves that the grant was current. If a commit is refused, so is
     /// every later one of the hold. Call [`Self::release`] after any error.

@@ -38,6 +38,8 @@ pub struct AttachedWriteLock {
     last_start: Option<HoldStart>,
     /// Present while the caller takes the lock to be held.
     next_commit: Option<LockedCommitId>,
+    /// Whether a release must tell the node that the wait after a `Yield` has ended.
+    has_yielded: bool,
 }
 
 impl Reader {
@@ -53,6 +55,7 @@ impl Reader {
             timeout: self.timeout,
             last_start: None,
             next_commit: None,
+            has_yielded: false,
         })
     }
 }
@@ -75,6 +78,18 @@ impl AttachedWriteLock {
     fn replace_activity(&mut self, activity: Activity) -> Activity {
         let connection = self.channel.get_connection();
         connection.map_or(Activity::Idle, |connection| connection.replace_activity(activity))
+    }
+
+    /// Ends the hold or the wait with `request`.
+    fn send_release(&mut self, request: LockRequest<'_>) {
+        self.handle_fork();
+        self.next_commit = None;
+        self.channel.claim = Claim::None;
+        let had_yielded = std::mem::replace(&mut self.has_yielded, request == LockRequest::Yield);
+        if self.replace_activity(Activity::Idle) != Activity::Idle || had_yielded {
+            // An error has closed the connection, which releases the lock too.
+            let _ = self.channel.send_request(request, Instant::now());
+        }
     }
 
     fn accept_grant(&mut self, start: HoldStart) -> LockGrant {
@@ -207,13 +222,11 @@ impl WriteLock for AttachedWriteLock {
     }
 
     fn release(&mut self) {
-        self.handle_fork();
-        self.next_commit = None;
-        self.channel.claim = Claim::None;
-        if self.replace_activity(Activity::Idle) != Activity::Idle {
-            // An error has closed the connection, which releases the lock too.
-            let _ = self.channel.send_request(LockRequest::Release, Instant::now());
-        }
+        self.send_release(LockRequest::Release);
+    }
+
+    fn yield_lock(&mut self) {
+        self.send_release(LockRequest::Yield);
     }
 
     fn submit(

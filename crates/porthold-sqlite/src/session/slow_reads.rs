@@ -51,7 +51,6 @@ impl Session<'_> {
     ) -> VfsResult<T> {
         // A later grant could not confirm the base.
         self.wait_for_base()?;
-        self.release_lock();
         let value = self.finish_slow_read(read)?;
         let grant = self.get_lock().acquire(MAX_LOCKED_READ_DURATION);
         if grant
@@ -82,12 +81,15 @@ impl Session<'_> {
         }
     }
 
-    /// Repeats `read` with the time that [`Self::try_read_promptly`] has left.
+    /// Gives the lock up, and repeats `read` with the time that [`Self::try_read_promptly`] has left.
     pub(super) fn finish_slow_read<T>(
         &mut self,
         read: impl FnOnce(&mut Self) -> VfsResult<T>,
     ) -> VfsResult<T> {
-        self.run_with_timeout(self.options.timeout - MAX_LOCKED_READ_DURATION, read)
+        self.holds_lock = false;
+        self.get_lock().yield_lock();
+        let result = self.run_with_timeout(self.options.timeout - MAX_LOCKED_READ_DURATION, read);
+        result.inspect_err(|_| self.release_lock())
     }
 
     #[inline]

@@ -92,8 +92,8 @@ impl Session<'_> {
         };
         let read_version = |session: &mut Self| Ok(session.read_granted_version(&grant)?);
         let Some(version) = self.try_read_promptly(read_version)? else {
-            self.release_lock();
             self.finish_slow_read(read_version)?;
+            self.release_lock();
             return Ok(LockState::Queued);
         };
         self.begin_hold(&grant, version)?;
