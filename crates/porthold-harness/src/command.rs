@@ -315,7 +315,7 @@ async fn prepare_page_nodes(inputs: &Inputs, bench: &Bench) -> Result<()> {
         cgroups.add_nodes(&bench.cluster).await?;
     }
     if inputs.scenario.workload.stored_pages {
-        store_queried_pages(bench, inputs.scenario.seed, inputs.scenario.workload.timeout).await?;
+        store_queried_pages(bench, inputs.scenario.seed).await?;
     }
     inputs.page_memory.as_ref().map_or(Ok(()), PageMemoryCgroups::apply_limit)
 }

@@ -32,14 +32,7 @@ const IDLE_WRITTEN_BYTES: f64 = 1e6;
 
 /// Writes the queried pages in a random order, as a run of its own in the history, and waits until
 /// the page nodes have merged them.
-///
-/// The commits' timeout is at least `workload_timeout`. The primary sizes its queue by the shortest
-/// timeout of the last minute, so a shorter one would make it refuse the workload's commits.
-pub async fn store_queried_pages(
-    bench: &Bench,
-    seed: u64,
-    workload_timeout: Duration,
-) -> Result<()> {
+pub async fn store_queried_pages(bench: &Bench, seed: u64) -> Result<()> {
     let config = bench.cluster.config();
     let mut pages = Vec::from_iter(Accounts::new(config.page_count, seed).list_queried_pages());
     pages.shuffle(&mut SmallRng::seed_from_u64(seed));
@@ -56,9 +49,7 @@ pub async fn store_queried_pages(
         .into_iter()
         .map(|node| NodeAddress { name: node.name, address: node.address });
     let credentials = bench.cluster.credentials().clone();
-    let timeout = workload_timeout.max(ClientOptions::default().timeout);
-    let options = ClientOptions { credentials, timeout, ..Default::default() };
-    let client = Client::with_nodes(nodes, options);
+    let client = Client::with_nodes(nodes, ClientOptions { credentials, ..Default::default() });
     let session = Session::from_token(porthold_core::Lsn(read_end_lsn(&bench.cluster).await?));
     let mut commits = stream::iter((0..).zip(pages.chunks(PAGES_PER_COMMIT)))
         .map(|(sequence, pages)| {

@@ -10,3 +10,5 @@ without `stored_pages`. c48d2623 behaves the same.
 The stored pages are now written with the workload's timeout, if that is longer. The test is unchanged.
 
 After the change, that scenario had no refusal, nor did one with delays of up to 1.5 s, which had had 286.
+
+**Since undone.** Commits with a long timeout now [wait in the primary](../../design/commit-queue.md), so `bench` writes the stored pages with the default timeout again.
