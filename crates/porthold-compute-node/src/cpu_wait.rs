@@ -23,6 +23,8 @@ const CONTENDED_WAIT_SHARE: f64 = 0.15;
 const SATURATED_WAIT_SHARE: f64 = 0.4;
 /// A fetch that takes longer, besides the worker's own delays, shows that fetches are scarcer than CPU time.
 const MAX_FETCH_SECONDS: f64 = 0.1;
+/// The slowest of the unanswered fetches may take this many times as long.
+const PENDING_TIME_DIVISOR: u32 = 4;
 
 static IS_CONTENDED: AtomicBool = AtomicBool::new(false);
 static PREFERS_FETCHES: AtomicBool = AtomicBool::new(false);
@@ -97,7 +99,9 @@ pub(crate) async fn watch_cpu_wait(cache: Cache, page_count: u64) {
         // A random page samples every shard.
         let estimate_fetch = || {
             let page = PageId(rand::random_range(0..page_count));
-            cache.estimate_fetch(page, Priority::Demand).expected_time
+            let estimate = cache.estimate_fetch(page, Priority::Demand);
+            // The expected time comes from replies, so it does not rise while there are none.
+            estimate.expected_time.max(estimate.pending_time / PENDING_TIME_DIVISOR)
         };
         IS_CONTENDED.store(averages.wait_share > CONTENDED_WAIT_SHARE, Relaxed);
         PREFERS_FETCHES.store(averages.prefers_fetches(estimate_fetch), Relaxed);

@@ -183,7 +183,11 @@ impl CopySource for PeerSource {
         let context = &self.client.context;
         let counter = match self.find_link(page).map(|link| link.get_availability()) {
             None => return false,
-            Some(_) if self.target == Target::Owner && context.network.prefers_fetches() => {
+            Some(_)
+                if self.target == Target::Owner
+                    && context.network.prefers_fetches()
+                    && context.network.can_fetch_page(page) =>
+            {
                 Counter::BackloggedBypasses
             }
             Some(Availability::AllPages) => return true,
