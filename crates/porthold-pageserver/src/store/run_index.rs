@@ -12,6 +12,7 @@ use super::discards::{AlignedRange, SortedDiscards};
 
 /// The largest checkpoint, the entries that it allows, and one more entry fit well within this.
 const MAX_BLOCK_BYTES: u32 = 1 << 20;
+const PART_BYTES: usize = 16 << 10;
 
 /// The page and LSN of a block's first entry.
 pub(super) type BlockKey = (PageId, Lsn);
@@ -74,6 +75,24 @@ impl RunIndex {
     }
 
     pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let append_part = |part: &[u8]| {
+            bytes.extend(part);
+            Ok(())
+        };
+        self.encode_in_parts(append_part).expect("appending cannot fail");
+        bytes
+    }
+
+    /// Passes the encoding to `write_part`, so that a large index is never in memory twice.
+    pub fn encode_in_parts(&self, mut write_part: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let mut write_if_full = |output: &mut Vec<u8>| -> Result<()> {
+            if output.len() >= PART_BYTES {
+                write_part(output)?;
+                output.clear();
+            }
+            Ok(())
+        };
         let mut output = Vec::new();
         let epochs = encode_epochs(&self.lineage);
         output.put_u32_le(epochs.len() as u32);
@@ -95,15 +114,20 @@ impl RunIndex {
             output.put_u64_le(lsn.0);
             output.put_u32_le(location.length);
             output.put_u32_le(location.checksum);
+            write_if_full(&mut output)?;
         }
         output.put_u64_le(self.filter.words.len() as u64);
-        self.filter.words.iter().for_each(|word| output.put_u64_le(*word));
+        for word in &self.filter.words {
+            output.put_u64_le(*word);
+            write_if_full(&mut output)?;
+        }
         for (range, lsn) in self.discards.iter() {
             output.put_u8(range.level);
             output.put_u64_le(range.index);
             output.put_u64_le(lsn.0);
+            write_if_full(&mut output)?;
         }
-        output
+        write_part(&output)
     }
 
     pub fn decode(bytes: &[u8], version: u32) -> Result<Self> {

@@ -3,7 +3,7 @@
 use bytes::BufMut;
 use porthold_core::{
     BloomFilter, FileFormat, Lineage, LogPosition, Lsn, PAGE_SIZE, PageId, Patch, PatchView,
-    Result, compute_checksum,
+    Result, RunningChecksum, compute_checksum,
 };
 use porthold_server::yield_cpu_if_due;
 
@@ -104,9 +104,12 @@ impl<'a> RunWriter<'a> {
         self.write_folded()?;
         self.blocks.finish_block()?;
         let BlockWriter { mut file, index, .. } = self.blocks;
-        let index_bytes = index.encode();
-        file.append(&index_bytes)?;
-        file.append(&encode_trailer(index.get_blocks_end(), compute_checksum(&index_bytes)))?;
+        let mut checksum = RunningChecksum::default();
+        index.encode_in_parts(|part| {
+            checksum.add_bytes(part);
+            file.append(part)
+        })?;
+        file.append(&encode_trailer(index.get_blocks_end(), checksum.get_value()))?;
         Ok((file, index))
     }
 

@@ -867,6 +867,22 @@ fn a_damaged_spilled_batch_is_not_applied() {
 }
 
 #[test]
+fn a_large_index_is_written_in_small_parts() {
+    let mut fixture = Fixture::new();
+    let create_range = |index: u64| PageRange { first: PageId(1000 * index), count: 100 };
+    let writes = Vec::from_iter((0..100_000).map(|page| (page, 0, &[1_u8; 30][..])));
+    fixture.commit(&Vec::from_iter((0..5000).map(create_range)), &writes);
+    fixture.store.flush().unwrap();
+    fixture.reopen();
+    fixture.check_versions();
+    let check_part = |part: &[u8]| {
+        assert!(part.len() < 20_000, "part_bytes={}", part.len());
+        Ok(())
+    };
+    fixture.store.list_runs()[0].index.encode_in_parts(check_part).unwrap();
+}
+
+#[test]
 fn a_rewrite_without_space_does_not_block_a_collection() {
     let mut fixture = Fixture::new();
     (0..8).for_each(|round| OVERWRITING_WORKLOADS[0](&mut fixture, round));
