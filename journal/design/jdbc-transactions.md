@@ -22,7 +22,7 @@ the driver has skipped:
 |---|---|
 | `commit()`, with no transaction left | Begins a deferred one. It cannot take the write lock, which may be what failed |
 | `commit()`, `rollback()` or `setAutoCommit(false)`, at its `BEGIN` | Also reports success. An error made programs pay again, and [pools lose writes](../bugs/sqlite/jdbc-pool-loses-writes.md) |
-| `rollback()`, directly after `OR ROLLBACK` | Reports success, so the driver sends its `BEGIN` |
+| `rollback()`, with no transaction | Reports success, so the driver sends its `BEGIN` |
 | `setAutoCommit(true)`, with the transaction left open, as by a deferred foreign key | Rolls back |
 
 A repeated `commit()` must not acknowledge the lost transaction, so the new one cannot commit until it has used a database.

@@ -143,8 +143,7 @@ class DjangoTest(unittest.TestCase):
         self.assertEqual(len(deletions), 20)
         ((name, value),) = highest_cookie.items()
 
-        self.assertEqual(self.call(send_request, dict(list(cookies.items())[:7])), {})
-        self.assertEqual(self.call(send_request, cookies), deletions | {name: value})
+        self.assertEqual(self.call(send_request, cookies), {})
         self.assertEqual(self.call(send_request, cookies, "SELECT 1"), deletions | {name: value})
 
     def test_asgi_query_joins_another_request_and_keeps_no_reference_to_it(self):

@@ -39,7 +39,11 @@ impl Reader {
     /// As [`Self::commit`].
     pub fn start_commit(&mut self, session: &Session, commit: &mut Commit) -> Result<RequestId> {
         let token = session.get_token();
-        let result = commit.check_limits().and_then(|_| {
+        if let Err(error) = commit.check_limits() {
+            let result = CommitCall::default().finish(commit, session, Err(error));
+            return Err(result.expect_err("it was given an error"));
+        }
+        let result = {
             let pending = PendingCommit {
                 commit: commit.clone(),
                 call: CommitCall::default(),
@@ -51,7 +55,7 @@ impl Reader {
                 self.timeout,
                 Consumer::Queue,
             )
-        });
+        };
         match result {
             Ok(request) => {
                 // The request has a copy of `commit`, and may be cancelled after any attempt.

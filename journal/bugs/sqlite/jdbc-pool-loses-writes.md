@@ -3,6 +3,7 @@
 - **Found by:** a tester of the connectors.
 - **Symptom:** After one `setAutoCommit(false)` or `rollback()` had failed, even with `SQLITE_BUSY`, a HikariCP connection's later writes succeeded, never committed, and held the write lock.
 - **Cause:** [The fix for a failed `commit()`](jdbc-continues-after-failed-commit.md) began the transaction that the driver assumed. The pool records a mode only after a call succeeds, so it assumed autocommit mode and never reset the driver.
-- **Fix:** Those calls succeed whenever a transaction is open afterwards, so the pool, the driver and SQLite agree. The exception is a `rollback()` after a write has committed alone behind `OR ROLLBACK`. It fails and begins nothing, as on a local file. A failed transaction was rejected: after its `rollback()`, the pool would still assume the wrong mode.
-- **Test:** `jdbc_pool_loses_writes_after_failed_begin`. In `jdbc_mode_differs_after_error`, four steps now expect success, and two steps that must fail were added.
+- **Fix:** Those calls succeed whenever a transaction is open afterwards, so the pool, the driver and SQLite agree. `rollback()` with no transaction succeeds too, and `OR ROLLBACK` fails a transaction that the driver began, so that no write commits alone before it.
+  The first fix let such a `rollback()` fail, as on a local file, and a second tester lost writes through the pool again. A failed transaction was rejected: after its `rollback()`, the pool would still assume the wrong mode.
+- **Test:** `jdbc_pool_loses_writes_after_failed_begin` and `jdbc_failed_rollback_leaves_autocommit`. In `jdbc_mode_differs_after_error`, five steps now expect success.
 - **Cost:** A busy `setAutoCommit(false)` is reported by the first write, after a second wait.

@@ -51,7 +51,7 @@ class Connection(sqlite3.Connection):
     _node_selection: NodeSelection | None = None
 
     def __init__(self, database: Any, *arguments: Any, **options: Any) -> None:
-        self._database_name = str(database).partition("?")[0]
+        self._uri = str(database)
         # Set from the first write of a transaction to its end, in a process with greenlets.
         self._writer_queue: WriterQueue | None = None
         # Held during each call, so that no thread's statement joins another's own transaction.
@@ -206,7 +206,8 @@ class Connection(sqlite3.Connection):
                 self._resolve_lost_transaction(statement)
             elif self._cursors and not (transaction.is_open or is_nested or is_end):
                 self._buffer_cursors()
-            if statement.may_write and self._writer_queue is None:
+            is_first_write = statement.may_write and self._writer_queue is None
+            if is_first_write:
                 self._wait_for_other_greenlets()
             if is_end:
                 transaction.expect_end()
@@ -227,11 +228,21 @@ class Connection(sqlite3.Connection):
                 if shares_snapshot:
                     self._set_cursor_snapshots("refuse")
                 self._update_transaction()
-                if not _is_in_sqlite_transaction(self):
+                if not _is_in_sqlite_transaction(self) or (
+                    is_first_write and self._writer_queue is not None and not self._holds_lock()
+                ):
                     self._writer_queue = None
 
+    def _holds_lock(self) -> bool:
+        """A write to a temporary or attached table takes no write lock."""
+        try:
+            return bool(self._query_token("PRAGMA porthold_holds_lock"))
+        except (sqlite3.DatabaseError, ValueError):
+            # The application's authorizer has denied or ignored the pragma.
+            return True
+
     def _wait_for_other_greenlets(self) -> None:
-        if (queue := find_writer_queue(self._database_name)) is not None:
+        if (queue := find_writer_queue(self._uri)) is not None:
             queue.wait_for_turn(self)
             self._writer_queue = queue
 

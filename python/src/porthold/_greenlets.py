@@ -4,12 +4,16 @@ The extension's wait for that lock blocks its whole thread. If another greenlet 
 lock, it could never commit. So a writer first waits here, with the primitives that gevent and eventlet patch.
 """
 
+import functools
 import sqlite3
 import sys
 import threading
 import time
+import urllib.parse
 import weakref
 from typing import Protocol
+
+from ._cluster_file import read_cluster_file
 
 _POLL_INTERVAL_S = 0.001
 
@@ -61,12 +65,23 @@ class WriterQueue:
 _queues: weakref.WeakValueDictionary[tuple[int, str], WriterQueue] = weakref.WeakValueDictionary()
 
 
-def find_writer_queue(database_name: str) -> WriterQueue | None:
+def find_writer_queue(uri: str) -> WriterQueue | None:
     """Returns the calling thread's queue, or None in a process without greenlets."""
     if "greenlet" not in sys.modules:
         return None
-    key = threading.get_native_id(), database_name
+    key = threading.get_native_id(), _identify_database(uri)
     return _queues.get(key) or _queues.setdefault(key, WriterQueue())
+
+
+@functools.lru_cache
+def _identify_database(uri: str) -> str:
+    """Returns the same text for every URI of one database."""
+    name, _, query = uri.partition("?")
+    cluster = dict(urllib.parse.parse_qsl(query.replace("+", "%2B"))).get("cluster")
+    try:
+        return f"{name}?{read_cluster_file(cluster).database_id}" if cluster else name
+    except sqlite3.OperationalError:
+        return name
 
 
 def _create_busy_error() -> sqlite3.OperationalError:

@@ -6,11 +6,8 @@ done, but has no token for it, so a replica misses the row. `--control` lets the
 
 import asyncio
 import os
-import socket
-import subprocess
 import sys
 import time
-from pathlib import Path
 
 sys.path.insert(0, os.environ["PYTHON_PACKAGES"])
 
@@ -50,29 +47,10 @@ def create_views(Account):
     return [start_worker, submit_job, get_job_state, count]
 
 
-def create_asgi_application():
-    from django.core.asgi import get_asgi_application
-
-    django_support.create_application(Path(__file__).stem, os.environ["CLUSTER_FILE"], "primary")
-    return get_asgi_application()
-
-
-def start_asgi_server(cluster_file):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        paths = [os.environ["PYTHON_PACKAGES"], str(Path(__file__).parent), os.environ["PYTHONPATH"]]
-        subprocess.Popen(
-            [sys.executable, "-m", "uvicorn", "--fd", str(listener.fileno()), "--log-level", "error", "--lifespan", "off",
-             "--factory", f"{Path(__file__).stem}:create_asgi_application"],
-            env=os.environ | {"PYTHONPATH": ":".join(paths), "CLUSTER_FILE": cluster_file},
-            pass_fds=[listener.fileno()],
-        )
-        return f"http://127.0.0.1:{listener.getsockname()[1]}"
-
-
 def main():
     with cluster.Cluster("--replicas", 1, "--log-stream-delay", "1500ms").create() as nodes:
         django_support.create_accounts(nodes.file)
-        write_url, read_url = start_asgi_server(nodes.file), django_support.start_server(nodes.file, "replica-0")
+        write_url, read_url = django_support.start_asgi_server(nodes.file, "primary"), django_support.start_server(nodes.file, "replica-0")
         for url in (write_url, read_url):
             assert django_support.create_client()(f"{url}/count?id=2") == "0"
         try:

@@ -9,11 +9,8 @@ import asyncio
 import concurrent.futures
 import os
 import queue
-import socket
-import subprocess
 import sys
 import time
-from pathlib import Path
 
 sys.path.insert(0, os.environ["PYTHON_PACKAGES"])
 
@@ -56,31 +53,12 @@ def create_views(Account):
     return [create, count]
 
 
-def create_asgi_application():
-    from django.core.asgi import get_asgi_application
-
-    django_support.create_application(Path(__file__).stem, os.environ["CLUSTER_FILE"], "primary")
-    return get_asgi_application()
-
-
-def start_asgi_server(cluster_file):
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        paths = [os.environ["PYTHON_PACKAGES"], str(Path(__file__).parent), os.environ["PYTHONPATH"]]
-        variables = {"PYTHONPATH": ":".join(paths), "CLUSTER_FILE": cluster_file}
-        subprocess.Popen(
-            [sys.executable, "-m", "uvicorn", "--fd", str(listener.fileno()), "--log-level", "error", "--lifespan", "off",
-             "--factory", f"{Path(__file__).stem}:create_asgi_application"],
-            env=os.environ | variables | {"DELAYS_BEGIN": "1" * sqlite_support.IS_CONTROL},
-            pass_fds=[listener.fileno()],
-        )
-        return f"http://127.0.0.1:{listener.getsockname()[1]}"
-
-
 def main():
+    os.environ["DELAYS_BEGIN"] = "1" * sqlite_support.IS_CONTROL
     with cluster.Cluster("--replicas", 1, "--log-stream-delay", "300ms").create() as nodes:
         other_writer = sqlite_support.connect_database(nodes.file, "node=primary&role=primary")
         other_writer.execute("CREATE TABLE bank_account (id INTEGER PRIMARY KEY, balance INTEGER)")
-        write_url, read_url = start_asgi_server(nodes.file), django_support.start_server(nodes.file, "replica-0")
+        write_url, read_url = django_support.start_asgi_server(nodes.file, "primary"), django_support.start_server(nodes.file, "replica-0")
         for url in (write_url, read_url):
             assert django_support.create_client()(f"{url}/count?id=0") == "0"
         first_client, second_client = django_support.create_client(), django_support.create_client()

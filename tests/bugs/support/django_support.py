@@ -1,6 +1,7 @@
 """A Django site under gunicorn, and its clients. The script puts the wheel on `sys.path`."""
 
 import importlib
+import json
 import os
 import socket
 import subprocess
@@ -49,20 +50,42 @@ def create_application(script_name, cluster_file, node):
     return application
 
 
-def start_server(cluster_file, node, *options):
-    """Starts gunicorn on the compute `node`, and returns its URL. It ends with the namespace."""
+def create_asgi_application():
+    from django.core.asgi import get_asgi_application
+
+    create_application(*json.loads(os.environ["SITE_ARGUMENTS"]))
+    return get_asgi_application()
+
+
+def start_process(cluster_file, node, create_arguments):
+    """Runs a module with the descriptor of a listener, and returns its URL. It ends with the namespace."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         script = Path(sys.argv[0])
-        target = f"{__name__}:create_application({script.stem!r}, {cluster_file!r}, {node!r})"
-        command = [sys.executable, "-m", "gunicorn", "--bind", f"fd://{listener.fileno()}"]
         paths = [os.environ["PYTHON_PACKAGES"], str(script.parent), os.environ["PYTHONPATH"]]
+        variables = {
+            "PYTHONPATH": ":".join(paths),
+            "HOME": str(Path(cluster_file).parent),
+            "SITE_ARGUMENTS": json.dumps([script.stem, cluster_file, node]),
+        }
         subprocess.Popen(
-            [*command, "--log-level", "critical", *options, target],
-            env=os.environ
-            | {"PYTHONPATH": ":".join(paths), "HOME": str(Path(cluster_file).parent)},
+            [sys.executable, "-m", *create_arguments(listener.fileno())],
+            env=os.environ | variables,
             pass_fds=[listener.fileno()],
         )
         return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+def start_server(cluster_file, node, *options):
+    """Starts gunicorn on the compute `node`, and returns its URL."""
+    target = f"{__name__}:create_application({Path(sys.argv[0]).stem!r}, {cluster_file!r}, {node!r})"
+    options = ["--log-level", "critical", *options, target]
+    return start_process(cluster_file, node, lambda descriptor: ["gunicorn", "--bind", f"fd://{descriptor}", *options])
+
+
+def start_asgi_server(cluster_file, node):
+    """As `start_server`, with uvicorn."""
+    options = ["--log-level", "error", "--lifespan", "off", "--factory", f"{__name__}:create_asgi_application"]
+    return start_process(cluster_file, node, lambda descriptor: ["uvicorn", "--fd", str(descriptor), *options])
 
 
 def create_client(timeout_s=60):

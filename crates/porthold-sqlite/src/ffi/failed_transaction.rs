@@ -17,9 +17,8 @@ use rusqlite::ffi::{
 
 use super::api::{borrow_text, get_api};
 use super::control_statement::ControlStatement;
-use super::jdbc::JdbcMethod;
-use super::keyword::split_keyword;
-use super::python::has_python_autocommit;
+use super::jdbc::{JdbcMethod, is_java_thread};
+use super::python::has_autocommit_off;
 use super::report::get_last_error;
 use super::savepoint_observer::add_savepoint_observer;
 use super::trace::Tracer;
@@ -34,8 +33,6 @@ const DENIED_WRITE_CODES: [c_int; 2] = [SQLITE_AUTH, SQLITE_READONLY];
 
 const REPEATED_COMMIT_REASON: &str = "its COMMIT has failed, so repeat its statements";
 
-const SKIPPED_BEGIN_REASON: &str = "its COMMIT has failed, and no ROLLBACK or BEGIN has followed";
-
 const JDBC_BEGIN_TEXTS: [&CStr; 2] = [c"begin immediate;", c"begin exclusive;"];
 
 /// The pragmas that use only the header. While the lock is held, their runs call no file method.
@@ -43,6 +40,23 @@ const HEADER_PRAGMAS: [&str; 5] =
     ["application_id", "data_version", "freelist_count", "schema_version", "user_version"];
 /// The first version in which they check for an interrupt, and so can be refused as they start.
 const INTERRUPTIBLE_PRAGMA_VERSION_NUMBER: c_int = 3_040_000;
+
+/// A driver that can assume an open transaction at all times.
+#[derive(Clone, Copy, PartialEq)]
+enum Driver {
+    Jdbc,
+    Python,
+}
+
+impl Driver {
+    #[inline]
+    fn from_begin_text(sql: &CStr) -> Option<Self> {
+        if sql == c"BEGIN" {
+            return Some(Self::Python);
+        }
+        (sql == c"begin;" || JDBC_BEGIN_TEXTS.contains(&sql)).then_some(Self::Jdbc)
+    }
+}
 
 /// The explicit transaction as the application knows it, which only its outermost statements change.
 #[derive(Default)]
@@ -65,14 +79,14 @@ pub(super) struct Transaction {
     /// Whether nothing has started since the failure, or since a later error.
     follows_error: Cell<bool>,
     /// Whether the last transaction ended with a failed commit, after which many drivers send `ROLLBACK`.
-    /// It stays set in the transaction that the library then begins for JDBC, until that uses a database.
+    /// It stays set in the transaction that the library then begins for a driver, until that uses a database.
     has_failed_commit: Cell<bool>,
-    /// Whether `OR ROLLBACK` or `RAISE(ROLLBACK)` ended the last transaction, and no write has followed.
-    has_conflict_rollback: Cell<bool>,
     /// The outermost statements that have started since its `BEGIN`.
     statement_count: Cell<u32>,
-    /// Whether the connection has ever run a query or a write without a `BEGIN`.
-    uses_autocommit: Cell<bool>,
+    /// The driver whose text its `BEGIN` has. An application can send the same text.
+    driver: Cell<Option<Driver>>,
+    /// The connection's message for `SQLITE_ERROR`, if it had one when the outermost statement started.
+    earlier_message: RefCell<Option<CString>>,
 }
 
 impl Transaction {
@@ -111,7 +125,6 @@ impl Transaction {
         self.has_lost_savepoints.set(false);
         self.has_rolled_back.set(false);
         self.has_failed_commit.set(false);
-        self.has_conflict_rollback.set(false);
     }
 
     fn find_savepoint(&self, name: &[u8]) -> Option<usize> {
@@ -229,13 +242,14 @@ impl Tracer {
         statement: *mut sqlite3_stmt,
     ) -> VfsResult<()> {
         let transaction = &self.transaction;
-        let is_autocommit = self.connection.is_autocommit();
-        transaction
-            .statement_count
-            .update(|count| if is_autocommit { 0 } else { count.saturating_add(1) });
-        if !transaction.uses_autocommit.get() && !transaction.has_failed() && is_autocommit {
+        if self.connection.is_autocommit() {
+            transaction.statement_count.set(0);
             // SAFETY: guaranteed by the caller.
-            unsafe { self.check_skipped_begin(statement) };
+            let sql = unsafe { borrow_text((get_api().sql)(statement)) };
+            transaction.driver.set(sql.and_then(Driver::from_begin_text));
+        } else {
+            transaction.statement_count.update(|count| count.saturating_add(1));
+            transaction.earlier_message.replace(self.get_error_message());
         }
         if !transaction.has_failed() && !transaction.has_failed_commit.get() {
             return Ok(());
@@ -274,34 +288,6 @@ impl Tracer {
             }
             Some(ControlStatement::Commit | ControlStatement::Release(_)) => result,
             _ => Ok(()),
-        }
-    }
-
-    /// With `autocommit=False`, Python skips its `BEGIN` after a failed `COMMIT`. The next write would commit
-    /// alone, so it starts a failed transaction. Such a connection has run only pragmas outside transactions.
-    ///
-    /// # Safety
-    ///
-    /// `statement` is an outermost one at its start event, in autocommit mode.
-    #[cold]
-    unsafe fn check_skipped_begin(&self, statement: *mut sqlite3_stmt) {
-        let (api, transaction) = (get_api(), &self.transaction);
-        // SAFETY: guaranteed by the caller.
-        let is_write = unsafe {
-            let is_pragma = |sql: &CStr| split_keyword(sql.to_bytes()).0 == "PRAGMA";
-            match ControlStatement::parse_statement(statement) {
-                Some(ControlStatement::Savepoint(_)) => true,
-                Some(_) => return,
-                None if borrow_text((api.sql)(statement)).is_some_and(is_pragma) => return,
-                None => (api.stmt_readonly)(statement) == 0,
-            }
-        };
-        if !transaction.has_failed_commit.get() {
-            transaction.uses_autocommit.set(true);
-        } else if is_write && has_python_autocommit() {
-            transaction.is_open.set(true);
-            transaction.began_with_begin.set(true);
-            transaction.record_failure(SKIPPED_BEGIN_REASON);
         }
     }
 
@@ -348,9 +334,6 @@ impl Tracer {
         // SAFETY: guaranteed by the caller.
         let code = unsafe { self.layout.get_result_code(statement) } & 0xff;
         if is_autocommit && !transaction.is_open.get() {
-            // SAFETY: guaranteed by the caller.
-            let is_read_only = || unsafe { (get_api().stmt_readonly)(statement) } != 0;
-            transaction.has_conflict_rollback.update(|is_set| is_set && is_read_only());
             return;
         }
         // SAFETY: guaranteed by the caller. The text of a write that has succeeded does not matter.
@@ -398,14 +381,26 @@ impl Tracer {
     /// A full-text table writes its pending terms under a savepoint, a query or another table's write. It
     /// drops them if that fails with `code`, although SQLite undoes at most that statement.
     fn may_have_lost_terms(&self, code: c_int) -> bool {
-        // The connection does not have the outermost statement's code yet, so this is that of a table's own query.
-        // SAFETY: this thread has the connection.
-        let has_nested_error =
-            || unsafe { (get_api().extended_errcode)(self.connection.as_ptr()) } == SQLITE_ERROR;
+        // The connection does not have the outermost statement's code yet, so a new one is that of a table's own query.
+        let has_nested_error = || {
+            let message = self.get_error_message();
+            message.is_some() && message != *self.transaction.earlier_message.borrow()
+        };
         (ROLLBACK_CODES.contains(&code)
             || DENIED_WRITE_CODES.contains(&code)
             || code == SQLITE_ERROR && has_nested_error())
             && self.layout.count_transaction_tables(self.connection) > 1
+    }
+
+    /// Returns the connection's message if its code is `SQLITE_ERROR`.
+    #[inline]
+    fn get_error_message(&self) -> Option<CString> {
+        let (api, handle) = (get_api(), self.connection.as_ptr());
+        // SAFETY: this thread has the connection, and the text is copied at once.
+        unsafe {
+            let has_error = (api.extended_errcode)(handle) == SQLITE_ERROR;
+            has_error.then(|| CStr::from_ptr((api.errmsg)(handle)).into())
+        }
     }
 
     /// Returns whether the transaction has used any database.
@@ -466,24 +461,28 @@ impl Tracer {
             Some(ControlStatement::Release(name)) => transaction.began_with(name),
             _ => transaction.is_implicit.get(),
         };
+        // After `OR ROLLBACK`, JDBC would commit each statement alone, and a pool would pass that mode on.
+        let is_jdbc = || transaction.driver.get() == Some(Driver::Jdbc) && is_java_thread();
+        if !is_requested && code != SQLITE_OK && is_jdbc() {
+            transaction.record_failure(&describe_code(code));
+        }
         if is_requested || !transaction.has_failed() {
             transaction.clear_state();
-            transaction.has_conflict_rollback.set(!is_requested && code != SQLITE_OK);
         } else {
             // The next statement tries again.
             let _ = self.keep_transaction_open();
         }
     }
 
-    /// Puts the connection in the mode that JDBC assumes. The driver ends `commit` and `rollback` with a
-    /// `BEGIN`, which it skips after an error, and it sets its mode before `setAutoCommit` runs a statement.
+    /// Puts the connection in the mode that its driver assumes. JDBC, and Python with `autocommit=False`, end `commit` and `rollback` with a
+    /// `BEGIN`, which they skip after an error. JDBC sets its mode before `setAutoCommit` runs a statement.
     /// A pool ignores a call that fails, so only a lost commit fails one that leaves a transaction open.
     ///
     /// # Safety
     ///
     /// `statement` is an outermost one that has failed with `code`, and is at its end event.
     #[cold]
-    pub unsafe fn restore_jdbc_mode(self: &Rc<Self>, statement: *mut sqlite3_stmt, code: c_int) {
+    pub unsafe fn restore_driver_mode(self: &Rc<Self>, statement: *mut sqlite3_stmt, code: c_int) {
         use ControlStatement::{Begin, Commit, Rollback};
         let is_autocommit = self.connection.is_autocommit();
         // SAFETY: guaranteed by the caller.
@@ -491,6 +490,10 @@ impl Tracer {
             Some(control @ (Begin | Rollback)) if is_autocommit => control,
             Some(Commit) => Commit,
             _ => return,
+        };
+        let has_python_mode = || {
+            self.transaction.driver.get() == Some(Driver::Python)
+                && has_autocommit_off(self.connection)
         };
         match (JdbcMethod::find_caller(), control) {
             (Some(JdbcMethod::SetAutoCommit), Commit) => {
@@ -502,16 +505,17 @@ impl Tracer {
                 }
             }
             (Some(JdbcMethod::EnsureAutoCommit), _) => {}
+            (Some(JdbcMethod::EnforceTransactionMode), Begin) => self.begin_deferred_transaction(),
             (Some(_), Begin) => {
                 // SAFETY: guaranteed by the caller.
                 unsafe { self.set_result(statement, SQLITE_DONE) };
                 self.begin_deferred_transaction();
             }
             // SAFETY: guaranteed by the caller. The driver's `BEGIN` follows.
-            (Some(_), Rollback) if self.transaction.has_conflict_rollback.take() => unsafe {
+            (Some(_), Rollback) => unsafe {
                 self.set_result(statement, SQLITE_DONE);
             },
-            (Some(_), Commit) if is_autocommit => {
+            (method, Commit) if is_autocommit && (method.is_some() || has_python_mode()) => {
                 self.begin_deferred_transaction();
                 self.transaction.has_failed_commit.set(true);
             }

@@ -332,6 +332,9 @@ unsafe extern "C" fn control_file(
     }
 }
 
+/// Tells the wheel whether other greenlets must wait for this connection.
+const HOLDS_LOCK_PRAGMA: &std::ffi::CStr = c"porthold_holds_lock";
+
 /// # Safety
 ///
 /// The arguments are those of `SQLITE_FCNTL_PRAGMA`.
@@ -345,6 +348,11 @@ unsafe fn handle_pragma(
         let Some(name) = borrow_text(*name_buffer) else { return SQLITE_NOTFOUND };
         let value = borrow_text(*value);
         if let Ok(state) = get_state(file) {
+            if name == HOLDS_LOCK_PRAGMA {
+                let result = if state.session.has_write_lock() { c"1" } else { c"0" };
+                *message = allocate_message(get_table(), result);
+                return SQLITE_OK;
+            }
             if let Err(error) = state.check_pragma(name) {
                 *message = allocate_message(get_table(), &format_message(&error));
                 return report_error(&error, SQLITE_IOERR_READ);

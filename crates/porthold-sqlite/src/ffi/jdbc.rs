@@ -11,18 +11,21 @@ use jni_sys::{JNI_OK, JNI_VERSION_1_2, JNIEnv, JavaVM, jint, jsize, jvalue};
 const FRAME_PREFIX: &str = "org.sqlite.SQLiteConnection.";
 /// It runs `BEGIN` and `COMMIT` after a statement in autocommit mode, and ignores an error of the first.
 const AUTOCOMMIT_FRAME: &str = "org.sqlite.core.DB.ensureAutoCommit(";
+const ENFORCE_MODE_FRAME: &str = "org.sqlite.jdbc3.JDBC3Connection.tryEnforceTransactionMode(";
 /// The most references that [`format_stack_trace`] creates.
 const LOCAL_REFERENCE_COUNT: jint = 5;
 
 type ListMachines = unsafe extern "system" fn(*mut *mut JavaVM, jsize, *mut jsize) -> jint;
 
-/// A method of `java.sql.Connection`, or the driver's own test for an open transaction.
+/// A method of `java.sql.Connection`, or one with which the driver itself ends or begins a transaction.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum JdbcMethod {
     Commit,
     Rollback,
     SetAutoCommit,
     EnsureAutoCommit,
+    /// With `explicit_readonly`, it replaces the transaction before its first statement.
+    EnforceTransactionMode,
 }
 
 impl JdbcMethod {
@@ -52,6 +55,9 @@ impl JdbcMethod {
         if inner_frames.contains(AUTOCOMMIT_FRAME) {
             return Some(Self::EnsureAutoCommit);
         }
+        if inner_frames.contains(ENFORCE_MODE_FRAME) {
+            return Some(Self::EnforceTransactionMode);
+        }
         match frames.split_once('(')?.0 {
             "commit" => Some(Self::Commit),
             "rollback" => Some(Self::Rollback),
@@ -59,6 +65,11 @@ impl JdbcMethod {
             _ => None,
         }
     }
+}
+
+#[cold]
+pub(super) fn is_java_thread() -> bool {
+    find_environment().is_some()
 }
 
 /// Returns `None` unless this is a Java thread. It loads no library.

@@ -437,7 +437,7 @@ impl Tracer {
             }
             let code = layout.get_result_code(statement);
             if is_outermost && code != SQLITE_OK {
-                self.restore_jdbc_mode(statement, code);
+                self.restore_driver_mode(statement, code);
             }
             // The statements above have no events.
             if is_outermost {

@@ -106,11 +106,10 @@ class Session:
     def add_tokens(self, tokens: Iterable[Token]) -> None:
         """Replaces no token, since those of this session may be unchecked."""
         with self._lock:
-            self.tokens |= {
-                token
-                for token in tokens
-                if not any(other.key == token.key and other >= token for other in self.tokens)
-            }
+            self.tokens |= {token for token in tokens if not self.has_covering_token(token)}
+
+    def has_covering_token(self, token: Token) -> bool:
+        return any(other.key == token.key and other >= token for other in self.tokens)
 
     def raise_token(self, token: Token) -> None:
         """Records the result of a transaction before which `wait_for_tokens` has succeeded."""
@@ -158,15 +157,33 @@ class Session:
         return None
 
 
-# What threads and tasks have read or written outside a request's own thread. A later response can show that.
+# What threads and tasks have read or written outside any request. A later response can show that.
 _background_session = Session()
+
+
+def _list_request_sessions() -> list[Session]:
+    sessions = (reference() for reference in _request_sessions.valuerefs())
+    return [session for session in sessions if session is not None]
+
+
+def is_request_thread() -> bool:
+    """Returns whether this thread serves a request that is in progress, and no other."""
+    session: Session | None = getattr(_local, "session", None)
+    if session is None or _request_sessions.get(id(session)) is not session:
+        return False
+    return session.thread_id == threading.get_ident()
+
+
+def add_token_to_requests(token: Token) -> None:
+    for session in _list_request_sessions():
+        session.add_tokens([token])
 
 
 def join_sessions(database: Database) -> list[Session]:
     """Waits for the sessions that the next transaction is part of, and returns them.
 
     Only a request's own thread surely works for that request alone. Any other thread, and any task,
-    may work for each request that is in progress, has finished or arrives later.
+    may work for each request that is in progress or has finished.
     """
     session: Session | None = getattr(_local, "session", None)
     if session is None:
@@ -174,19 +191,17 @@ def join_sessions(database: Database) -> list[Session]:
     # A task keeps the context of the request that started it, and can outlive that request.
     is_in_request = _request_sessions.get(id(session)) is session
     sessions = [session]
-    is_shared = not is_in_request or session.thread_id != threading.get_ident()
-    if is_shared:
-        others = (reference() for reference in _request_sessions.valuerefs())
-        sessions += [other for other in others if other is not None and other is not session]
+    if not is_request_thread():
+        sessions += [other for other in _list_request_sessions() if other is not session]
         _wait_for_finished_requests(database)
+    # The clients that have got a lost one have it in their cookies. A failed response must not set it again.
+    _background_session.remove_lost_tokens(database)
     try:
         for member in sessions:
             member.wait_for_tokens(database)
     finally:
         session.report_lost_token()
-    # The clients that have got a lost one have it in their cookies.
-    _background_session.remove_lost_tokens(database)
-    return [*sessions, _background_session] if is_shared else sessions
+    return sessions if is_in_request else [*sessions, _background_session]
 
 
 def _wait_for_finished_requests(database: Database) -> None:
@@ -194,6 +209,10 @@ def _wait_for_finished_requests(database: Database) -> None:
     lsn = _finished_lsns.get(database.key)
     if lsn is not None and lsn > database.get_visible_lsn():
         database.wait_for_lsn(database.query_end_lsn())
+
+
+def has_new_background_token(session: Session) -> bool:
+    return any(not session.has_covering_token(token) for token in _background_session.tokens)
 
 
 def add_background_tokens(session: Session) -> None:

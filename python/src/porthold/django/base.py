@@ -22,8 +22,10 @@ from ._session import (
     History,
     Session,
     Token,
+    add_token_to_requests,
     create_history,
     create_key,
+    is_request_thread,
     join_sessions,
 )
 from ._testing import TEST_NAME_PREFIX, DatabaseCreation, is_running_tests
@@ -134,9 +136,10 @@ class DatabaseWrapper(base.DatabaseWrapper):
     history = History("", "")
     # The node of the open connection, or None for a test database.
     _selection: NodeSelection | None = None
-    # The sessions whose tokens the current or last transaction has waited for. That of a cancelled
-    # request counts as in progress until it is freed.
+    # The sessions whose tokens the current or last transaction has waited for.
     _sessions: Iterable[weakref.ref[Session]] = ()
+    # Whether that transaction may work for any request, even one that arrives after it has begun.
+    _is_shared = False
     _needs_rollback = False
     # Whether the application has called `set_rollback(True)`.
     _is_rollback_requested = False
@@ -258,6 +261,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
         # If the wait fails, a higher token must not replace one that was never checked.
         self._sessions = ()
         self._sessions = [weakref.ref(session) for session in join_sessions(self)]
+        self._is_shared = not is_request_thread()
 
     def check_session(self, session: Session) -> None:
         """Opens the connection, and waits for the tokens of `session`, which the highest then replaces."""
@@ -290,6 +294,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
             for reference in self._sessions:
                 if (session := reference()) is not None:
                     session.raise_token(token)
+            if self._is_shared:
+                add_token_to_requests(token)
 
     def wait_for_lsn(self, lsn: int) -> None:
         self.connection.wait_for_token(lsn)

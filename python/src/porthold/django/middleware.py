@@ -11,17 +11,32 @@ from django.http import HttpRequest, HttpResponseBase
 from django.utils.deprecation import MiddlewareMixin
 
 from ._cookies import read_session, write_histories, write_tokens
-from ._session import History, Session, add_background_tokens, finish_request, start_request
+from ._session import (
+    History,
+    Session,
+    add_background_tokens,
+    finish_request,
+    has_new_background_token,
+    start_request,
+)
 from .base import DatabaseWrapper
 
 # The key in `request.META` of the session, and of the tokens and histories that it started with.
 _META_KEY = "porthold.session"
-# A request with this many tokens checks them even if it runs no query, so that the highest can replace them.
+# A request with this many tokens checks them before it gets another, so that the highest can replace them.
 _MAX_UNCHECKED_TOKEN_COUNT = 8
 
 
 class SessionTokenMiddleware(MiddlewareMixin):
     """Makes a request see all that its client has read or written, on any worker and replica."""
+
+    async def __acall__(self, request: HttpRequest) -> HttpResponseBase:
+        try:
+            return await super().__acall__(request)
+        finally:
+            # A request whose client has disconnected is cancelled, and gets no response.
+            if (state := request.META.pop(_META_KEY, None)) is not None:
+                finish_request(state[0])
 
     def process_request(self, request: HttpRequest) -> None:
         session = read_session(request)
@@ -33,7 +48,8 @@ class SessionTokenMiddleware(MiddlewareMixin):
         self, request: HttpRequest, response: HttpResponseBase
     ) -> HttpResponseBase:
         session, received_tokens, received_histories = request.META.pop(_META_KEY)
-        if _can_read_in_body(response) or len(session.tokens) >= _MAX_UNCHECKED_TOKEN_COUNT:
+        is_full = len(session.tokens) >= _MAX_UNCHECKED_TOKEN_COUNT
+        if _can_read_in_body(response) or (is_full and has_new_background_token(session)):
             _check_tokens(session)
         if session.unreported_error is not None and response.status_code < 500:
             response = _create_lost_token_response(request, session)
