@@ -158,14 +158,20 @@ impl DataDirectory {
     }
 
     /// Discards a compute's local state, for a cold start. With `keeps_shared_memory`, the caller has
-    /// discarded the pages in that file. An SSD tier's spent write budget stays, since it protects the drive.
+    /// discarded the pages in that file. `ssd_path` is the file of an SSD tier in another directory. A tier's
+    /// spent write budget stays, since it protects the drive.
     ///
     /// # Errors
     ///
     /// [`Error::Failed`] if a file cannot be removed.
-    pub fn discard_state(&self, keeps_shared_memory: bool) -> Result<()> {
+    pub fn discard_state(&self, keeps_shared_memory: bool, ssd_path: Option<&Path>) -> Result<()> {
         if !keeps_shared_memory {
             self.free_shared_memory()?;
+        }
+        // A locked file is that of a running compute of another cluster.
+        let is_unused = |path: &&Path| File::open(path).is_ok_and(|file| file.try_lock().is_ok());
+        if let Some(path) = ssd_path.filter(is_unused) {
+            remove_file(path)?;
         }
         let directory = self.path.join(ROLE_DIRECTORY);
         if directory.is_symlink() {

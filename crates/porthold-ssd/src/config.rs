@@ -12,7 +12,8 @@ use crate::layout::Layout;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct SsdConfig {
-    /// The file. It is created, with its directory, and takes its space at the first write.
+    /// The file. It is created, with its directory, and takes its space at the first write. The tier
+    /// also creates a file of 4 KiB, whose path is this one with `.budget` appended.
     pub path: PathBuf,
     /// The database that the pages belong to. A file of another is overwritten.
     pub database: DatabaseId,

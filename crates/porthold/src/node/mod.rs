@@ -121,7 +121,9 @@ async fn serve_node(
     if arguments.cold {
         let path = directory.shared_memory_path().to_owned();
         let cache = SharedMemoryConfig { path, database: cluster.database };
-        directory.discard_state(is_warm && cache.discard_pages(PAGE_SIZE).is_ok())?;
+        let ssd_path = cluster.settings.locate_ssd_file(&node.name, None);
+        let keeps_shared_memory = is_warm && cache.discard_pages(PAGE_SIZE).is_ok();
+        directory.discard_state(keeps_shared_memory, ssd_path.as_deref())?;
     } else if node.role.is_compute() && !is_warm {
         directory.free_shared_memory()?;
     }
