@@ -14,10 +14,12 @@ use crate::metrics::Counter;
 use crate::pool::FramePool;
 use crate::state::CacheState;
 
-/// Pages or frames examined for each hold of the lock. Each hold is followed by a yield.
+/// Pages or frames examined for each hold of the lock.
 const CHUNK_LENGTH: usize = 2048;
 /// Frames linked or removed for each hold. A thread that waits for the lock then seldom has to park.
 const LINK_CHUNK_FRAMES: usize = 512;
+/// Bounds the time for which a pass over the frames runs between two yields.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(1);
 /// Bounds the memory of the discarded ranges that one pass over the frames serves, to about 32 MiB.
 const MAX_DISCARDED_RANGES: usize = 1 << 20;
 /// A request has this long, and as long again for each `BYTES_PER_TIMEOUT` of its interval, whose
@@ -59,6 +61,10 @@ impl CatchUp {
 
     async fn run_step<T>(&self, step: impl FnOnce(&mut CacheState) -> T) -> Option<T> {
         tokio::task::yield_now().await;
+        self.run_locked(step)
+    }
+
+    fn run_locked<T>(&self, step: impl FnOnce(&mut CacheState) -> T) -> Option<T> {
         let cache = self.cache.upgrade()?;
         let mut state = cache.state.lock();
         if state.skip_count != self.skip_count {
@@ -109,7 +115,7 @@ impl CatchUp {
 
     /// Makes current every stale frame whose page has not changed since it was last current.
     async fn revalidate_frames(&self) -> Option<()> {
-        while self.run_step(|state| state.pool.link_inherited_frames(LINK_CHUNK_FRAMES)).await? {}
+        self.run_pass(|pool, _| pool.link_inherited_frames(LINK_CHUNK_FRAMES).then_some(0)).await?;
         // Every stale frame is now linked, so replay flags those that change above this LSN.
         let step = |state: &mut CacheState| (state.pool.get_stale_lsn(), state.replayed_lsn);
         let (Some(stale_lsn), mut through_lsn) = self.run_step(step).await? else {
@@ -149,10 +155,18 @@ impl CatchUp {
     }
 
     /// Runs `visit` from frame 0, and then from each frame that it returns.
+    ///
+    /// Reads miss until the passes end, which keeps the worker busy and its yields long. So after each yield
+    /// the pass runs for half as long as that took.
     async fn run_pass(&self, visit: impl Fn(&mut FramePool, u32) -> Option<u32>) -> Option<()> {
-        let mut next_frame = Some(0);
+        let (mut next_frame, mut batch_end) = (Some(0), Deadline::now());
         while let Some(start) = next_frame {
-            next_frame = self.run_step(|state| visit(&mut state.pool, start)).await?;
+            let now = Deadline::now();
+            if now >= batch_end {
+                tokio::task::yield_now().await;
+                batch_end = Deadline::now() + (now.elapsed() / 2).min(MAX_BATCH_DURATION);
+            }
+            next_frame = self.run_locked(|state| visit(&mut state.pool, start))?;
         }
         Some(())
     }

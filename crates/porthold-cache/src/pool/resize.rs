@@ -13,8 +13,9 @@ use super::capacity::Capacity;
 use super::shared_file::MAX_FRAME_COUNT;
 use crate::memory::HUGE_PAGE_BYTES;
 
-/// Frames visited for each hold of the lock by an operation that removes or relinks all of them.
-pub(crate) const SWEEP_CHUNK_FRAMES: u32 = 256;
+/// Frames visited for each hold of the lock by an operation that removes or relinks all of them. They take
+/// about 35 us, so a thread that waits for the lock seldom has to park.
+pub(crate) const SWEEP_CHUNK_FRAMES: u32 = 128;
 
 /// The work that remains of a change of the capacity.
 #[must_use]
