@@ -38,6 +38,7 @@ Start with [roll-forward](design/roll-forward.md), [the last-written index](desi
 - [overload](design/overload.md): A read is admitted or refused whole, before its first fetch.
 - [waiting-memory](design/waiting-memory.md): Waiting reads have a bounded amount of memory.
 - [large-discards](design/large-discards.md): Discarding a large range of pages.
+- [bounded-cache-operations](design/bounded-cache-operations.md): Restarts, resizes and clears of a large cache, in bounded steps.
 - [warm-restart](design/warm-restart.md): Frames survive a restart in shared memory.
 - [frame-checksum](design/frame-checksum.md): A CRC-64 checks a saved frame, and follows its changes.
 - [prewarm](design/prewarm.md): A cold cache loads a list of page numbers through the ordinary miss path.

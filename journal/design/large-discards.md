@@ -46,8 +46,8 @@ history's map rebuilt its newer half, 32,768 insertions, whenever it was full. I
 and drops the older one whole. And the first discard sometimes took 110 ms, which stopped once the experiment
 waited for the threads that commit memory.
 
-One hold is still proportional to the cache: an eviction can skip obsolete queue entries for up to about a quarter
-of the frames, once, after a mass removal. It was not measured.
+[bounded-cache-operations](bounded-cache-operations.md) makes the pass and the sort yield, and bounds the obsolete
+queue entries that one eviction skips.
 
 ## Tests
 
