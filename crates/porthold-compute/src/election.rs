@@ -21,6 +21,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const WRITER_EXPIRY: Duration = Duration::from_millis(1500);
 /// Multiplies `takeover_delay` until a writer was seen, so that a starting primary goes first.
 const STARTUP_DELAY_FACTOR: u32 = 10;
+/// How long a compute with the writer's name waits for that writer if it is silent, and may only be paused.
+const STANDBY_SILENCE_DELAY: Duration = Duration::from_secs(30);
 
 /// The state of the log in which a compute may open a writer.
 #[derive(Clone, Copy, Debug)]
@@ -387,8 +389,13 @@ impl WriterWatch {
         let is_deferred =
             !self.has_seen_writer || shared.is_takeover_deferred.load(Ordering::Relaxed);
         let factor = if is_deferred { STARTUP_DELAY_FACTOR } else { 1 };
-        Ok(since.elapsed() >= shared.config.takeover_delay * factor
-            && !shared.is_replay_paused.load(Ordering::Relaxed))
+        let is_standby = !shared.is_candidate.load(Ordering::Relaxed);
+        let delay = if is_standby && status.is_writer_silent {
+            STANDBY_SILENCE_DELAY
+        } else {
+            shared.config.takeover_delay * factor
+        };
+        Ok(since.elapsed() >= delay && !shared.is_replay_paused.load(Ordering::Relaxed))
     }
 }
 

@@ -1,9 +1,11 @@
 """A second compute with the primary's name, at another address, deposes the running primary.
 
 The other computes do not know that address, so their forwarded commits fail. The second compute must stay a
-replica, and take over only when the first stops, as when a container moves. The control starts none.
+replica, even while the first is paused, and take over when it stops, as when a container moves.
+The control starts none.
 """
 
+import signal
 import sys
 import time
 from pathlib import Path
@@ -12,7 +14,7 @@ from cluster import Cluster, find_base_port, wait_until
 
 
 def try_deposit(name, *prefix):
-    return nodes.try_call(name, *prefix, "TXN.COMMIT", time.monotonic(), "ADD", 7, 0, 1)
+    return nodes.try_call(name, *prefix, "TXN.COMMIT", time.monotonic(), "TIMEOUT", 10_000, "ADD", 7, 0, 1)
 
 
 with Cluster("--replicas", 1).create() as nodes:
@@ -33,6 +35,9 @@ with Cluster("--replicas", 1).create() as nodes:
         nodes.nodes["duplicate"] = addresses
         nodes.endpoints["duplicate"] = nodes.endpoints["primary"]._replace(port=port)
         assert wait_until(lambda: nodes.get_admin("duplicate", "/ready"), 60) is not None
+        nodes.signal_node("primary", signal.SIGSTOP)
+        time.sleep(3)
+        nodes.signal_node("primary", signal.SIGCONT)
     replies = [try_deposit("primary"), try_deposit("replica-0", "PRIMARY", 10_000)]
     print(f"expected: two LSNs; actual: {replies=}")
     if not all(isinstance(reply, int) for reply in replies):
