@@ -35,11 +35,12 @@ with Cluster("--replicas", 1).create() as nodes:
         nodes.nodes["duplicate"] = addresses
         nodes.endpoints["duplicate"] = nodes.endpoints["primary"]._replace(port=port)
         assert wait_until(lambda: nodes.get_admin("duplicate", "/ready"), 60) is not None
-        nodes.signal_node("primary", signal.SIGSTOP)
-        time.sleep(3)
-        nodes.signal_node("primary", signal.SIGCONT)
     replies = [try_deposit("primary"), try_deposit("replica-0", "PRIMARY", 10_000)]
-    print(f"expected: two LSNs; actual: {replies=}")
+    nodes.signal_node("primary", signal.SIGSTOP)
+    time.sleep(3)
+    nodes.signal_node("primary", signal.SIGCONT)
+    replies.append(try_deposit("primary"))
+    print(f"expected: three LSNs; actual: {replies=}")
     if not all(isinstance(reply, int) for reply in replies):
         sys.exit(1)
     if "--control" not in sys.argv:

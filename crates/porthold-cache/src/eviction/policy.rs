@@ -326,7 +326,7 @@ mod tests {
         };
         let frames = Vec::from_iter((0..FRAME_COUNT).map(insert_page));
         (0..FRAME_COUNT / 4).for_each(|index| policy.remove(FrameId(index)));
-        assert_eq!(policy.evict(&frames), None);
+        assert!(policy.evict(&frames).is_none());
         assert_eq!(policy.obsolete_count, FRAME_COUNT as usize / 4 - MAX_SKIP_COUNT);
     }
 
