@@ -17,6 +17,8 @@ A wrong guess: that the second connection would also cure the slow link. It fail
 behind it. So the leader counts the bytes that arrive on the socket as activity. A shaper also releases a 64 KiB packet of segmentation offload whole, so the
 writer ends a packet every 16 KiB with `MSG_EOR`. I built those two together, and did not test either alone.
 
+The second call covers only a busy thread. It pauses while the writer runs and its own call is late, or it would [hide a broken path](../bugs/compute/mtu-black-hole-prevents-failover.md).
+
 ## Costs and limits
 
 - A primary whose first worker hangs, while its process runs, is replaced after 10 s instead of 1 s. A paused or dead process is replaced as before.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 
 use super::LogClient;
 use super::call::{Call, create_request};
-use super::heartbeat_thread::run_heartbeat_thread;
+use super::heartbeat_thread::{WriterProgress, run_heartbeat_thread};
 use super::nodes::Nodes;
 use porthold_net::Delay;
 use porthold_protocol::log_codec::Packet;
@@ -128,11 +129,12 @@ impl LogClient {
             Writer { epoch: Epoch(epoch), end_lsn, appends, last_acknowledgement, close_requests };
         tokio::spawn(async move {
             let heartbeats = || send_heartbeats(nodes.clone(), claim.clone());
+            let progress = pipeline.progress.clone();
             tokio::select! {
                 biased;
                 _ = close_receiver.recv() => {}
                 () = pipeline.send_appends() => {}
-                never = run_heartbeat_thread(heartbeats) => match never {},
+                never = run_heartbeat_thread(heartbeats, progress) => match never {},
             }
             pipeline.unacknowledged.clear();
             if timeout(CLOSE_TIMEOUT, pipeline.report_close(&close_receiver)).await.is_err() {
@@ -234,6 +236,7 @@ struct Pipeline {
     silence_doublings: u32,
     reroute_count: u32,
     last_acknowledgement: Arc<Mutex<LogAcknowledgement>>,
+    progress: Arc<WriterProgress>,
 }
 
 impl Pipeline {
@@ -253,6 +256,7 @@ impl Pipeline {
             silence_doublings: 0,
             reroute_count: 0,
             last_acknowledgement: Arc::default(),
+            progress: Arc::default(),
         }
     }
 
@@ -280,6 +284,7 @@ impl Pipeline {
     async fn exchange_until_refused(&mut self) -> Error {
         loop {
             let error = self.exchange_packets(false).await.expect_err("only a close succeeds");
+            self.progress.is_call_late.store(true, Ordering::Relaxed);
             if !ErrorClass::from(&error).is_retryable() {
                 return error;
             }
@@ -333,6 +338,7 @@ impl Pipeline {
                     let oldest_lsn = self.unacknowledged.front().map(|(batch, _)| batch.start_lsn);
                     let is_same_batch = oldest_lsn.is_some() && oldest_lsn == checked_lsn;
                     checked_lsn = oldest_lsn;
+                    self.progress.is_call_late.store(is_same_batch, Ordering::Relaxed);
                     let (limit, silence) = (limit.min(MAX_SILENCE_TIMEOUT), received_at.elapsed());
                     if silence >= limit * (1 << self.silence_doublings) {
                         let doublings = self.silence_doublings + u32::from(is_same_batch);

@@ -53,25 +53,28 @@ async fn wait_until_closed(log: &LogClient) {
 async fn writer_stays_active_while_its_thread_is_blocked() {
     let cluster = TestCluster::start_with_stable_leader().await;
     let (log, observer) = (cluster.connect("writer"), connect_observer(&cluster, 0));
-    let (opened_sender, opened) = tokio::sync::oneshot::channel();
-    let (_stop_sender, stop) = std::sync::mpsc::channel::<()>();
+    let (block_sender, mut blocks) = tokio::sync::mpsc::channel(1);
     std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let _history = runtime.block_on(async {
-            let history = History::open(&log).await;
-            // The writer's task starts meanwhile.
-            log.read_status(create_deadline()).await.unwrap();
-            history
-        });
-        opened_sender.send(()).unwrap();
-        stop.recv().unwrap_err();
+        let _history = runtime.block_on(History::open(&log));
+        loop {
+            runtime.block_on(async { sleep(Duration::from_millis(300)).await });
+            let (resume_sender, resume) = std::sync::mpsc::channel::<()>();
+            if block_sender.blocking_send(resume_sender).is_err() {
+                return;
+            }
+            resume.recv().unwrap_err();
+        }
     });
-    opened.await.unwrap();
-    sleep(OBSERVATION_PERIOD).await;
+    // A stall of the log can outlast the heartbeats of one block.
     let deadline = create_deadline();
-    while !observer.read_status(deadline).await.unwrap().is_writer_active {
+    loop {
+        let _resume_sender = blocks.recv().await.unwrap();
+        sleep(OBSERVATION_PERIOD).await;
+        if observer.read_status(create_deadline()).await.unwrap().is_writer_active {
+            return;
+        }
         assert!(Instant::now() < deadline, "the log reports the writer as inactive");
-        sleep(POLL_INTERVAL).await;
     }
 }
 
