@@ -21,6 +21,7 @@ Every commit that cannot be sequenced stays in the inbox, which has one bound of
 | Starvation of long timeouts | They earn a quarter of the acknowledged bytes as credit | |
 
 The unloaded latency is that of the last small batch with under 16 KiB before it. A window that has shrunk to its minimum so measures it again.
+A large record that is alone counts only if it has twice exceeded the window. Counting each one added its transfer to the window: beside commits of 1 MiB at 10 MB/s, 0 to 45 of 46 or fewer payments were refused in six runs.
 
 ## What failed
 

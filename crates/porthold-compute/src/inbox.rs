@@ -16,6 +16,10 @@ use crate::waiting_commits::{Ticket, WaitingCommits};
 
 /// The memory of the queued commits at which new ones are refused.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
+/// The same for a commit that must wait. The rest is for resends, which are answered at once.
+const MAX_WAITING_BYTES: usize = MAX_QUEUED_BYTES / 8 * 7;
+/// The same if its timeout is long. The rest is for the commits that overtake it.
+const MAX_BULK_WAITING_BYTES: usize = MAX_QUEUED_BYTES / 8 * 6;
 
 pub(crate) type PageList = SmallVec<[PageId; 8]>;
 pub(crate) type ReplySender = oneshot::Sender<Reply>;
@@ -84,6 +88,13 @@ impl Inbox {
     pub fn check_capacity(&self) -> Result<()> {
         let queued_bytes = self.memory_bytes + self.waiting.memory_bytes;
         if queued_bytes < MAX_QUEUED_BYTES { Ok(()) } else { Err(OVERLOADED) }
+    }
+
+    /// Returns whether `commit` may join the waiting ones.
+    pub fn has_waiting_capacity(&self, commit: &PreparedCommit) -> bool {
+        let limit =
+            if commit.has_long_timeout { MAX_BULK_WAITING_BYTES } else { MAX_WAITING_BYTES };
+        self.waiting.memory_bytes < limit
     }
 
     /// Queues a request about readers.

@@ -87,6 +87,8 @@ pub(crate) struct WaitEstimator {
     min_latency: Option<Duration>,
     /// The time of the last batch that had no queue before it, or of a later one that took less.
     unloaded_latency: Duration,
+    /// Whether the last batch was one record that alone took longer than the bulk window allows.
+    has_exceeded_window: bool,
     /// The shortest recent timeout, and when it was seen.
     min_timeout: Option<(Duration, Instant)>,
 }
@@ -108,11 +110,28 @@ impl WaitEstimator {
         self.bytes = self.bytes * decay + bytes as f64;
         self.seconds_per_byte = (now - queued_at).as_secs_f64() / (preceding_bytes + bytes) as f64;
         self.min_latency = Some(self.min_latency.unwrap_or(Duration::MAX).min(now - queued_at));
-        let max_bytes = MIN_BULK_WINDOW_BYTES as u64;
-        let is_unloaded =
-            preceding_bytes < max_bytes && (bytes <= 2 * max_bytes || record_count == 1);
-        if is_unloaded || now - queued_at < self.unloaded_latency {
-            self.unloaded_latency = now - queued_at;
+        self.update_unloaded_latency(now - queued_at, bytes, record_count, preceding_bytes);
+    }
+
+    fn update_unloaded_latency(
+        &mut self,
+        latency: Duration,
+        bytes: u64,
+        record_count: usize,
+        preceding_bytes: u64,
+    ) {
+        let is_first = preceding_bytes < MIN_BULK_WINDOW_BYTES as u64;
+        let is_small = bytes <= 2 * MIN_BULK_WINDOW_BYTES as u64;
+        // A large record's latency includes its transfer, so it counts only if the window has twice
+        // been too small for one.
+        let exceeds_window =
+            is_first && record_count == 1 && latency > self.unloaded_latency + WAIT_BOUNDS.0 / 2;
+        let is_repeated = std::mem::replace(&mut self.has_exceeded_window, exceeds_window);
+        if (is_first && is_small)
+            || (exceeds_window && is_repeated)
+            || latency < self.unloaded_latency
+        {
+            self.unloaded_latency = latency;
         }
     }
 
@@ -166,6 +185,17 @@ impl WaitEstimator {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn large_records_raise_the_unloaded_latency_only_if_the_window_holds_none() {
+        let mut estimator = WaitEstimator::default();
+        for (latency_ms, expected_ms) in [(100, 0), (400, 0), (100, 0), (600, 0), (600, 600)] {
+            let queued_at = Instant::now();
+            tokio::time::advance(Duration::from_millis(latency_ms)).await;
+            estimator.record_acknowledgement(1 << 20, 1, 0, queued_at);
+            assert_eq!(estimator.unloaded_latency.as_millis(), expected_ms);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_stall_of_300_ms_refuses_no_commit_with_a_longer_timeout() {

@@ -61,12 +61,13 @@ impl Sequencer {
         is_blocked && commit.read_error.is_none() && self.find_earlier_attempt(commit).is_none()
     }
 
-    fn defer_commit(&mut self, shared: &Shared, commit: PreparedCommit, sender: ReplySender) {
+    fn defer_commit(&mut self, shared: &Shared, mut commit: PreparedCommit, sender: ReplySender) {
         let mut inbox = lock_spinning(&shared.inbox);
         // A caller that leaves later withdraws its commit, under this lock.
-        if sender.is_closed() {
+        if sender.is_closed() || !inbox.has_waiting_capacity(&commit) {
             drop(inbox);
-            return self.remove_readers(&commit.pages);
+            commit.read_error = Some(OVERLOADED);
+            return self.execute_commit(commit, sender, &shared.counters);
         }
         inbox.waiting.push_commit(commit, sender);
         self.backlog = inbox.waiting.get_backlog();

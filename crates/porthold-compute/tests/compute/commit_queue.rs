@@ -46,13 +46,18 @@ async fn a_hold_delays_no_resend_and_a_commit_that_times_out_behind_it_never_run
 #[tokio::test(start_paused = true)]
 async fn bounds_the_bytes_of_waiting_commits_and_frees_those_whose_caller_has_left() {
     let primary = Cluster::new().start_primary().await;
+    let lsn = primary.run_commit("old", &[create_write(1, 1)]).await.unwrap();
     let (_holder, writes) = (hold_lock(&primary), create_page_writes(64));
     let mut commits = Vec::new();
-    for index in 0..4 {
+    for index in 0..3 {
         commits.push(primary.spawn_commit(&index.to_string(), &writes).await);
     }
     assert_error!(primary.run_commit("a", &[create_write(1, 1)]).await, Error::Overloaded { .. });
-    commits[2].abort();
+    assert_eq!(primary.run_commit("old", &[create_write(1, 1)]).await, Ok(lsn));
+    let payment = create_transaction("payment", &[create_write(1, 1)]);
+    let result = primary.commit(payment, Deadline::now() + SHORT_TIMEOUT).await;
+    assert_error!(result, Error::Timeout { .. });
+    commits[1].abort();
     run_until_idle().await;
     assert_error!(primary.run_commit("a", &[create_write(1, 1)]).await, Error::Timeout { .. });
 }
