@@ -13,7 +13,8 @@ errors, with no bound on the sum. One budget served both tokens, and reads and c
 3. A loop with over 256 connections frees spare capacity after each turn. Charging for it would evict idle clients that once sent a pipeline.
 4. A turn of the read-only token ends after 8 requests other than reads. Without it, the three commits after 4,000 pipelines of invalid commands took 2.7 s.
 
-The kernel's send buffers count against a container too, so the read-only token gets `TCP_NOTSENT_LOWAT`.
+The kernel's send buffers count against a container too, so the read-only token gets `TCP_NOTSENT_LOWAT` and a fixed receive buffer, and [they are sampled](port-memory.md#the-kernels-queues).
+Clients without the read-write token are charged for their buffers' capacity, and have rounds of their own (`rounds.rs`), which the writers' rounds interrupt.
 
 ## Cost
 
@@ -35,4 +36,4 @@ None was built.
 
 ## What remains
 
-Holders of one token can refuse each other's large reads. Each connection's 16 KiB of waiting commands is bounded only by the number of connections. CPU has no shares.
+Holders of one token can refuse each other's large reads. Each connection's 16 KiB of waiting commands is bounded only by the number of connections. One turn can build a reply of 64 MiB, which delays the others of its thread.

@@ -36,6 +36,18 @@ commits in 5 s to 70 with the read-only token, and 152 with none. Each connectio
 have used up a turn now share one queue, which gives 675 and 683, and a slowest commit of 35 ms. With no budget they were 656 and 812, and the
 slowest took 461 ms (one run each).
 
+Framed connections of the read-only token are paced by time instead, in `pacing.rs`: together they get eight slices of 100 us before the worker polls its sockets again.
+
+## The kernel's queues
+
+A peer fills a receive queue without any call by the node, so no charge can precede it. A thread for each port reads `SO_MEMINFO` of every limited socket, and evicts
+until the share and its sockets fit a second limit. An eviction resets the socket at once, with `connect(AF_UNSPEC)`. A socket without the read-write token
+that closes with queued output stays in its share until that is delivered.
+
+- **A task instead of a thread** lost: the flood delays it and the evicted connections' tasks. A log node's sockets reached 555 MB, against 141 MB with the thread and the reset.
+- **Reserving 256 KiB for each connection** would admit only 500 idle readers on a compute. It was not built.
+- **A small `SO_RCVBUF` on the listener** also lowers the window scale of writers, which is fixed before the token is known. It was not built.
+
 ## Cost
 
 `porthold bench --seed 1 --set queries_per_second=6000 --set commits_per_second=3000`, with the whole cluster on 4 cores of a busy 32-core VM,
@@ -73,5 +85,5 @@ default arenas the log nodes passed at 453 of 476 MiB. With arenas of 32 MiB the
 - A client with the read-write token can claim to be a node. The relay, peer-read, membership and write-lock services require that token, and
   are charged only for their connection.
 - A page set or an id file of over 1 MiB keeps its turn until a slow client has received it. So does a subscription's first entry, if it starts inside one.
-- The kernel's queues are bounded for each socket, and charged to no account.
-- CPU and bandwidth have no shares.
+- The listener's backlog holds up to 4,096 connections with their input. It is outside every share, and no cgroup is charged for it before the accept.
+- Bandwidth has no shares.

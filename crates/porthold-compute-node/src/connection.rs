@@ -22,22 +22,23 @@ pub(crate) const RECEIVE_BYTES: usize = 32 << 10;
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 /// A turn executes no further request once it has produced this much.
 pub(crate) const TURN_OUTPUT_BYTES: usize = 256 << 10;
-/// Nor does it once the read-only token has sent this many requests other than reads. One of a few bytes,
-/// such as `INFO`, can take as long as a hundred reads.
+/// Nor does it once the read-only token has sent this many requests other than reads.
+/// One of a few bytes, such as `INFO`, can take as long as a hundred reads.
 const MAX_AUXILIARY_REQUESTS: usize = 8;
 /// A client that transfers less than this within the stall timeout has stalled.
 const MIN_PROGRESS_BYTES: usize = 64 << 10;
 /// A connection is closed after this much output without a token: about 130 refusals.
 const MAX_UNAUTHENTICATED_REPLY_BYTES: usize = 8 << 10;
-/// What the kernel may queue for the read-only token. A container's memory limit counts it too.
-const MAX_READER_UNSENT_BYTES: u32 = 128 << 10;
+/// What the kernel may queue for the read-only token, in each direction.
+const MAX_READER_QUEUE_BYTES: u32 = 128 << 10;
 /// What an idle connection is charged: its state, its keys and [`MIN_BUFFER_BYTES`].
 const IDLE_CONNECTION_BYTES: usize = 8 << 10;
 /// The capacity that an empty buffer may keep on a loop with many connections. Charges change in these
 /// steps, so that small requests never touch the port's ledger.
 const MIN_BUFFER_BYTES: usize = 4 << 10;
 
-/// A first-in, first-out buffer whose capacity follows its length.
+/// A first-in, first-out buffer whose capacity follows its length. That is a power of two, since an
+/// allocator keeps partly used pages for each size.
 #[derive(Debug, Default)]
 struct ByteQueue {
     bytes: Vec<u8>,
@@ -54,22 +55,41 @@ impl ByteQueue {
     }
 
     #[inline]
+    fn append_bytes(&mut self, bytes: &[u8]) {
+        let length = self.bytes.len();
+        if length + bytes.len() > self.bytes.capacity() {
+            self.bytes.reserve_exact((length + bytes.len()).next_power_of_two() - length);
+        }
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    /// Returns the capacity that is unused after `added_bytes` are appended.
+    fn measure_spare_capacity(&self, added_bytes: usize) -> usize {
+        let length = self.bytes.len() + added_bytes;
+        self.bytes.capacity().max(length.next_power_of_two()) - length
+    }
+
+    #[inline]
     fn consume(&mut self, length: usize) {
         self.start += length;
         // Moving no more than was consumed keeps the total cost linear.
         if self.start > 0 && 2 * self.start >= self.bytes.len() {
             self.bytes.drain(..self.start);
             self.start = 0;
-            // A buffer that a large request or reply grew is freed once it is empty: an allocator may
-            // not release any memory when a block shrinks by half.
-            let is_oversized = self.bytes.is_empty() && self.bytes.capacity() > RECEIVE_BYTES;
-            let min_capacity = if is_oversized { 0 } else { RECEIVE_BYTES };
-            self.bytes.shrink_to((2 * self.bytes.len()).max(min_capacity));
+            self.free_spare_capacity(RECEIVE_BYTES);
         }
     }
 
-    fn free_spare_capacity(&mut self) {
-        self.bytes.shrink_to((2 * self.bytes.len()).max(MIN_BUFFER_BYTES));
+    /// Keeps a capacity of up to `kept_bytes`. An allocator may not release any memory when a block
+    /// shrinks by half, so it shrinks by more.
+    #[inline]
+    fn free_spare_capacity(&mut self, kept_bytes: usize) {
+        let (length, capacity) = (self.bytes.len(), self.bytes.capacity());
+        if capacity > kept_bytes && length == 0 {
+            self.bytes = Vec::new();
+        } else if capacity > kept_bytes && length <= capacity / 4 {
+            self.bytes.shrink_to(length.next_power_of_two());
+        }
     }
 }
 
@@ -167,6 +187,18 @@ impl<'a> Connection<'a> {
         !std::mem::replace(&mut self.is_scheduled, true)
     }
 
+    /// Returns whether the client has the read-only token, or has sent a request without any.
+    #[inline]
+    pub(crate) fn is_untrusted(&self) -> bool {
+        self.session.is_read_only() || !self.is_established && self.unauthenticated_reply_bytes > 0
+    }
+
+    /// Returns whether the port's memory limits have evicted it. If not, that will wake it.
+    pub(crate) fn check_eviction(&self) -> bool {
+        let account = self.socket.permit.get_memory_account();
+        account.poll_closed(&mut Context::from_waker(&self.waker)).is_ready()
+    }
+
     /// Returns whether a turn could only send the replies of tagged reads that have missed.
     pub(crate) fn has_only_miss_replies(&self) -> bool {
         self.phase == Phase::Open
@@ -234,8 +266,8 @@ impl<'a> Connection<'a> {
 
     /// Frees the capacity that later requests would reuse, and that no budget counts.
     fn free_spare_capacity(&mut self) {
-        self.input.free_spare_capacity();
-        self.unsent.free_spare_capacity();
+        self.input.free_spare_capacity(MIN_BUFFER_BYTES);
+        self.unsent.free_spare_capacity(MIN_BUFFER_BYTES);
         if self.parser.is_between_requests() && self.parser.measure_memory() >= MIN_BUFFER_BYTES {
             self.parser = RequestParser::default();
         }
@@ -371,8 +403,8 @@ impl<'a> Connection<'a> {
         }
         let rest = &output[length..];
         self.session.memory.set_buffered_bytes(self.count_buffered_bytes() + rest.len());
-        let is_charged = self.update_charge()?;
-        self.unsent.bytes.extend_from_slice(rest);
+        let is_charged = self.update_charge(rest.len())?;
+        self.unsent.append_bytes(rest);
         // A wait for a client that does not read its replies is no backlog.
         let is_waiting = self.may_have_request && self.unsent.is_empty();
         let waiting_bytes = if is_waiting { self.input.as_slice().len() } else { 0 };
@@ -394,7 +426,11 @@ impl<'a> Connection<'a> {
             && self.has_input_ended
             && (self.phase != Phase::Open || !self.may_have_request)
         {
-            return Ok(false);
+            if !self.socket.has_untrusted_output() {
+                return Ok(false);
+            }
+            // The acknowledgement of the shutdown causes an event.
+            self.start_closing();
         }
         if is_drained && self.phase == Phase::Closing {
             self.socket.shut_down_writes()?;
@@ -488,7 +524,7 @@ impl<'a> Connection<'a> {
         if self.phase != Phase::Open {
             return;
         }
-        self.input.bytes.extend_from_slice(bytes);
+        self.input.append_bytes(bytes);
         self.progress_bytes += bytes.len();
         self.may_have_request = true;
         self.session.handle_new_input();
@@ -534,11 +570,12 @@ impl<'a> Connection<'a> {
                             scratch,
                         );
                         let reply_bytes = scratch.output.len() - reply_start;
-                        if self.finish_pending_request(reply_bytes) {
-                            admission
-                        } else {
-                            Admission::Quit
+                        let stays_open = self.finish_pending_request(reply_bytes);
+                        if self.is_untrusted() {
+                            // Its further requests belong in the other round.
+                            scratch.auxiliary_request_count = MAX_AUXILIARY_REQUESTS;
                         }
+                        if stays_open { admission } else { Admission::Quit }
                     };
                     if admission == Admission::Deferred {
                         break;
@@ -572,7 +609,7 @@ impl<'a> Connection<'a> {
     fn finish_pending_request(&mut self, reply_bytes: usize) -> bool {
         self.is_established = self.socket.permit.is_established();
         if self.session.is_read_only() {
-            self.socket.limit_unsent_bytes(MAX_READER_UNSENT_BYTES);
+            self.socket.limit_queues(MAX_READER_QUEUE_BYTES);
         } else if !self.session.is_authenticated() {
             self.unauthenticated_reply_bytes += reply_bytes;
         }
@@ -591,10 +628,15 @@ impl<'a> Connection<'a> {
     /// Charges the connection's account for what it keeps until its next turn, outside the shared
     /// buffers. Returns whether that exceeds an idle connection's, so that it may be evicted.
     #[inline]
-    fn update_charge(&mut self) -> io::Result<bool> {
-        let bytes = self.session.memory.count_private_bytes()
+    fn update_charge(&mut self, added_unsent_bytes: usize) -> io::Result<bool> {
+        let mut bytes = self.session.memory.count_private_bytes()
             + self.session.measure_spare_queue()
             + self.socket.measure_buffers();
+        let is_empty = self.input.is_empty() && self.unsent.is_empty() && added_unsent_bytes == 0;
+        if !is_empty && self.is_untrusted() {
+            bytes += self.input.measure_spare_capacity(0);
+            bytes += self.unsent.measure_spare_capacity(added_unsent_bytes);
+        }
         let bytes = bytes - bytes % MIN_BUFFER_BYTES;
         if self.charged_bytes.replace(bytes) != Some(bytes) {
             let result = self.socket.permit.resize_buffer_charge(IDLE_CONNECTION_BYTES + bytes);

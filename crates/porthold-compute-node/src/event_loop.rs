@@ -3,7 +3,6 @@
 //! The loop's buffers stay in the CPU cache, and a request that need not wait costs no task switch.
 //! See `journal/design/client-port-runtime.md` and `journal/design/port-batches.md`.
 
-use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
@@ -25,9 +24,9 @@ use crate::connection::{Connection, RECEIVE_BYTES, TURN_OUTPUT_BYTES};
 use crate::metrics::Counter;
 use crate::packing::Packer;
 use crate::port::{LoopState, PortState};
-use crate::queue_delay::RoundTimer;
 use crate::read_backlog::ReadBacklogClock;
 use crate::ring::{Operation, RING_ENTRIES, Ring};
+use crate::rounds::Rounds;
 use crate::session::{Scratch, Session, SessionState};
 use crate::socket::Socket;
 
@@ -130,14 +129,12 @@ struct EventLoop<'a> {
     ready: Arc<Mutex<ReadyQueue>>,
     /// Swapped with the keys of `ready`, so that neither allocates.
     woken_keys: Vec<usize>,
-    /// The connections that have not had their turn in this round, each once, with their sort keys.
-    round: VecDeque<(u16, usize)>,
+    rounds: Rounds,
     /// The turns that have executed and not sent, with their ranges of `batched_output`.
     batched_turns: Vec<(usize, Range<usize>)>,
     batched_output: Vec<u8>,
     batched_input: Vec<u8>,
     ring: Ring,
-    round_timer: RoundTimer,
     backlog_clock: ReadBacklogClock,
     events: Events,
     receive_buffer: Vec<u8>,
@@ -173,12 +170,11 @@ pub(crate) async fn run_event_loop(
         connections: Slab::new(),
         ready: Arc::default(),
         woken_keys: Vec::new(),
-        round: VecDeque::new(),
+        rounds: Rounds::new(Instant::now()),
         batched_turns: Vec::new(),
         batched_output: Vec::new(),
         batched_input: vec![0; RING_ENTRIES * MAX_BATCHED_INPUT_BYTES],
         ring: Ring::new(port.limits.allows_io_uring),
-        round_timer: RoundTimer::new(Instant::now()),
         backlog_clock: ReadBacklogClock::default(),
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
@@ -235,7 +231,7 @@ pub(crate) async fn run_event_loop(
         }
         while balance_timer.poll_tick(context).is_ready() {
             state.load_percent.store(
-                load_meter.take_load_percent(event_loop.round_timer.take_total_wait()),
+                load_meter.take_load_percent(event_loop.rounds.take_total_wait()),
                 Ordering::Relaxed,
             );
             event_loop.transfer = plan_transfer(state, &port.loops);
@@ -266,18 +262,16 @@ impl<'a> EventLoop<'a> {
         let end = start + TIME_SLICE;
         let mut now = start;
         self.ready.lock().sleeper = None;
-        if self.round.is_empty() {
-            self.round_timer.start_round(now);
+        if self.rounds.is_start_due(now) {
             self.start_round(context, now);
         }
-        while !self.round.is_empty() && now < end {
-            self.run_batch();
+        while !self.rounds.are_finished() && now < end {
+            let is_untrusted = self.rounds.is_untrusted_next();
+            self.run_batch(is_untrusted);
             now = Instant::now();
-            if self.round.is_empty() {
-                self.round_timer.finish_round(now);
-            }
+            self.rounds.finish_batch(is_untrusted, now);
         }
-        let can_sleep = self.round.is_empty()
+        let can_sleep = self.rounds.is_empty()
             && self.held_keys.is_empty()
             && self.spin_end.is_none_or(|spin_end| now >= spin_end)
             && self.selector.readiness.poll_read_ready(context).is_pending();
@@ -295,6 +289,7 @@ impl<'a> EventLoop<'a> {
     /// are adjacent, so that a local client's thread is woken once for several replies.
     fn start_round(&mut self, context: &mut Context<'_>, now: Instant) {
         std::mem::swap(&mut self.ready.lock().keys, &mut self.woken_keys);
+        self.close_evicted_connections();
         self.hold_miss_replies(now);
         self.events.clear();
         if let Poll::Ready(Ok(mut guard)) = self.selector.readiness.poll_read_ready(context) {
@@ -316,10 +311,21 @@ impl<'a> EventLoop<'a> {
                 connection.prefetch_state();
                 // Counting from the oldest event's CPU keeps any client from always being last.
                 let cpu = connection.incoming_cpu;
-                self.round.push_back((cpu.wrapping_sub(*first_cpu.get_or_insert(cpu)), key));
+                let sort_key = cpu.wrapping_sub(*first_cpu.get_or_insert(cpu));
+                self.rounds.add_turn(connection.is_untrusted(), sort_key, key);
             }
         }
-        self.round.make_contiguous().sort_unstable();
+        self.rounds.start_rounds(now);
+    }
+
+    /// Frees the memory of the evicted connections among `woken_keys`, whose turns may be far off.
+    fn close_evicted_connections(&mut self) {
+        for index in 0..self.woken_keys.len() {
+            let key = self.woken_keys[index];
+            if self.connections.get(key).is_some_and(Connection::check_eviction) {
+                self.handle_turn_result(key, Ok(false));
+            }
+        }
     }
 
     /// Moves keys from `woken_keys` to `held_keys` while the loop polls, and back once their time is up.
@@ -339,14 +345,15 @@ impl<'a> EventLoop<'a> {
 
     /// Runs the next turns of the round, step by step, so that each step's code stays in the CPU
     /// cache. No execution starts after one time slice.
-    fn run_batch(&mut self) {
-        let turn_count = self.round.len().min(RING_ENTRIES);
-        self.start_turns(turn_count);
+    fn run_batch(&mut self, is_untrusted: bool) {
+        let turn_count = self.rounds.get_round(is_untrusted).turns.len().min(RING_ENTRIES);
+        self.start_turns(is_untrusted, turn_count);
         let mut now = Instant::now();
         let end = now + TIME_SLICE;
         for _ in 0..turn_count {
-            let Some((_, key)) = self.round.pop_front_if(|_| now < end) else { break };
-            self.execute_turn(key, now);
+            let turns = &mut self.rounds.get_round(is_untrusted).turns;
+            let Some((_, key)) = turns.pop_front_if(|_| now < end) else { break };
+            self.execute_turn(is_untrusted, key, now);
             let start = std::mem::replace(&mut now, Instant::now());
             if let Some(connection) = self.connections.get_mut(key) {
                 connection.record_latencies(&mut self.backlog_clock, start, now);
@@ -355,15 +362,16 @@ impl<'a> EventLoop<'a> {
         self.finish_turns();
     }
 
-    fn start_turns(&mut self, turn_count: usize) {
+    fn start_turns(&mut self, is_untrusted: bool, turn_count: usize) {
         let buffers = self.batched_input.chunks_exact_mut(MAX_BATCHED_INPUT_BYTES);
-        let receives = self.round.range(..turn_count).zip(buffers).map(|(&(_, key), buffer)| {
+        let turns = &self.rounds.get_round(is_untrusted).turns;
+        let receives = turns.range(..turn_count).zip(buffers).map(|(&(_, key), buffer)| {
             let descriptor = self.connections.get_mut(key)?.prepare_receive(buffer.len())?;
             Some(Operation { descriptor, buffer })
         });
         let lengths = self.ring.receive_batch(receives);
         for (index, &length) in lengths[..turn_count].iter().enumerate() {
-            let (_, key) = self.round[index];
+            let (_, key) = self.rounds.get_round(is_untrusted).turns[index];
             let Some(connection) = self.connections.get_mut(key) else { continue };
             if length > 0 {
                 let (buffers, _) = self.batched_input.as_chunks::<MAX_BATCHED_INPUT_BYTES>();
@@ -375,15 +383,11 @@ impl<'a> EventLoop<'a> {
         }
     }
 
-    fn execute_turn(&mut self, key: usize, now: Instant) {
+    fn execute_turn(&mut self, is_untrusted: bool, key: usize, now: Instant) {
         let keeps_capacity = self.can_keep_capacity();
         let Some(connection) = self.connections.get_mut(key) else { return };
-        connection.execute_turn(
-            &mut self.round_timer,
-            &mut self.backlog_clock,
-            now,
-            &mut self.scratch,
-        );
+        let timer = &mut self.rounds.get_round(is_untrusted).timer;
+        connection.execute_turn(timer, &mut self.backlog_clock, now, &mut self.scratch);
         if self.scratch.tagged_request_count >= MIN_SPIN_REQUESTS
             && let Some(spin_end) = &mut self.spin_end
         {
@@ -457,13 +461,16 @@ impl<'a> EventLoop<'a> {
             return;
         }
         let key = self.connections.vacant_key();
+        self.rounds.remove_turn(key);
         if let Err(error) = socket.register(self.selector.poll.registry(), Token(key)) {
             tracing::warn!(%error, "cannot register a client connection");
             self.state.connection_count.fetch_sub(1, Ordering::Relaxed);
             return;
         }
         let session = Session::new(session, self.port, &self.state.counters);
-        let waker = Arc::new(ConnectionWaker { key, queue: self.ready.clone() }).into();
+        let waker: Waker = Arc::new(ConnectionWaker { key, queue: self.ready.clone() }).into();
+        // This leads to the first check for an eviction.
+        waker.wake_by_ref();
         self.connections.insert(Connection::new(socket, session, &self.port.limits, waker));
     }
 

@@ -44,6 +44,7 @@ mod read;
 mod read_backlog;
 mod relay_network;
 mod ring;
+mod rounds;
 mod session;
 mod slow_log;
 mod socket;

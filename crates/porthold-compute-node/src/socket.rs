@@ -8,7 +8,7 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use porthold_net::{ConnectionPermit, TlsSession, TrafficGuard};
+use porthold_net::{ConnectionPermit, TlsSession, TrafficGuard, has_queued_output, reset_on_close};
 use socket2::SockRef;
 use tokio::io::ReadBuf;
 
@@ -78,6 +78,7 @@ impl Socket {
             has_peer_closed: false,
             read_bytes: 0,
         };
+        permit.get_memory_account().allow_abort(&tcp.stream);
         Self { traffic: TrafficGuard::new(&tcp.stream), tcp, tls, permit }
     }
 
@@ -123,10 +124,19 @@ impl Socket {
         self.tls.as_ref().map_or(0, |tls| tls.measure_buffers())
     }
 
-    /// Keeps the kernel from queueing much more than `bytes` that it cannot send yet. A Unix socket
-    /// refuses the option, and has a small buffer.
-    pub(crate) fn limit_unsent_bytes(&self, bytes: u32) {
-        let _ = SockRef::from(&self.tcp.stream).set_tcp_notsent_lowat(bytes);
+    /// Keeps the kernel from queueing much more than `bytes` of input, or of output that it cannot send
+    /// yet. A Unix socket refuses the second option, and has a small buffer.
+    pub(crate) fn limit_queues(&self, bytes: u32) {
+        let socket = SockRef::from(&self.tcp.stream);
+        // The kernel doubles the value.
+        let _ = socket.set_recv_buffer_size(bytes as usize / 2);
+        let _ = socket.set_tcp_notsent_lowat(bytes);
+    }
+
+    /// Returns whether a close would leave the kernel with replies for a client without the read-write
+    /// token, outside the port's limits.
+    pub(crate) fn has_untrusted_output(&self) -> bool {
+        self.permit.get_memory_account().is_untrusted() && has_queued_output(&self.tcp.stream)
     }
 
     /// Returns how long ago the newest input arrived, or zero on a Unix socket. It is a system call.
@@ -218,6 +228,15 @@ impl Socket {
             self.send(&[])?;
         }
         self.tcp.stream.shutdown(std::net::Shutdown::Write)
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.permit.get_memory_account().forbid_abort();
+        if self.has_untrusted_output() {
+            reset_on_close(&self.tcp.stream);
+        }
     }
 }
 

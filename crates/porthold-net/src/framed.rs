@@ -20,7 +20,7 @@ use tokio_util::codec::Framed;
 use crate::isolation::PeerStream;
 use crate::negotiation::negotiate_version;
 use crate::server::MAX_UNSENT_BYTES;
-use crate::{Access, ConnectionPermit, Stream, Transport};
+use crate::{Access, ConnectionPermit, Stream, Transport, pace_task};
 
 /// The first byte of a framed connection. HTTP/2 starts with `P`.
 pub(crate) const FRAMED_MARKER: u8 = 0;
@@ -134,6 +134,8 @@ impl Transport {
         }
         stream.limit_unsent_bytes(MAX_UNSENT_BYTES).ok()?;
         stream.set_send_timeout().ok()?;
+        stream.http_permit = Some(permit.clone());
+        permit.get_memory_account().allow_abort(stream.get_socket());
         Some(HttpConnection { stream, has_version })
     }
 
@@ -155,7 +157,8 @@ impl Transport {
             .await
             .map_err(describe_connection_error)?;
         let service = outcome?;
-        (service.handler)(connection).await;
+        let account = connection.get_ref().get_memory_account();
+        pace_task(account, (service.handler)(connection)).await;
         Ok(())
     }
 

@@ -15,6 +15,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
+use crate::closing::{linger_until_delivered, reset_on_close};
 use crate::server::establish_permit;
 use crate::{
     Access, ConnectionPermit, Grant, InputCounter, MemoryAccount, Stream, VersionMismatch,
@@ -69,6 +70,8 @@ pub struct PeerStream {
     pub(crate) isolation: Arc<Isolation>,
     healed: Option<BoxFuture<'static, ()>>,
     pub(crate) permit: Option<Arc<ConnectionPermit>>,
+    /// Instead of `permit`, for a connection whose server handles evictions itself.
+    pub(crate) http_permit: Option<Arc<ConnectionPermit>>,
     /// Whether the last write found the socket full.
     is_write_blocked: bool,
 }
@@ -79,7 +82,7 @@ impl PeerStream {
         isolation: Arc<Isolation>,
         permit: Option<Arc<ConnectionPermit>>,
     ) -> Self {
-        Self {
+        let stream = Self {
             stream,
             first_byte: None,
             version: 0,
@@ -87,8 +90,11 @@ impl PeerStream {
             isolation,
             healed: None,
             permit,
+            http_permit: None,
             is_write_blocked: false,
-        }
+        };
+        stream.get_memory_account().allow_abort(stream.get_socket());
+        stream
     }
 
     /// Returns the protocol version that both ends have chosen, or 0 for a stock HTTP client.
@@ -153,7 +159,7 @@ impl PeerStream {
         address.map_or("a client".into(), |address| format!("the client at {address}"))
     }
 
-    fn get_socket(&self) -> &TcpStream {
+    pub(crate) fn get_socket(&self) -> &TcpStream {
         match &self.stream {
             Stream::Plain(socket) => &socket.stream,
             Stream::Tls(stream) => &stream.get_ref().0.stream,
@@ -167,7 +173,11 @@ impl PeerStream {
     ///
     /// The operating system's error if it refuses a descriptor.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        self.stream.get_socket_mut().move_to_current_runtime()
+        let account = self.get_memory_account();
+        account.forbid_abort();
+        let result = self.stream.get_socket_mut().move_to_current_runtime();
+        account.allow_abort(self.get_socket());
+        result
     }
 
     fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Pin<&mut Stream>>> {
@@ -198,14 +208,19 @@ impl PeerStream {
 /// The kernel would otherwise keep the send queue of a closed socket for minutes, outside every budget.
 impl Drop for PeerStream {
     fn drop(&mut self) {
-        if !self.get_memory_account().is_limited() {
+        let Some(permit) = self.permit.as_ref().or(self.http_permit.as_ref()) else { return };
+        let account = permit.get_memory_account();
+        account.forbid_abort();
+        if !account.is_limited() {
             return;
         }
         if self.is_write_blocked {
             // The reply is incomplete, so a reset loses nothing that the client could use.
-            SockRef::from(self.get_socket()).set_linger(Some(Duration::ZERO)).ok();
-        } else {
-            self.set_send_timeout().ok();
+            return reset_on_close(self.get_socket());
+        }
+        self.set_send_timeout().ok();
+        if account.is_untrusted() {
+            linger_until_delivered(self.get_socket(), permit.clone());
         }
     }
 }

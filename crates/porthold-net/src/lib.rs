@@ -1,6 +1,7 @@
 //! Connections between Porthold's processes: worker threads, listeners, TLS and authentication.
 
 mod clock;
+mod closing;
 mod contact;
 mod credentials;
 mod delay;
@@ -16,6 +17,7 @@ mod keepalive;
 mod listener;
 mod memory;
 mod negotiation;
+mod pacing;
 mod polling;
 mod server;
 mod socket;
@@ -26,6 +28,7 @@ mod traffic;
 mod transport;
 mod workers;
 
+pub use closing::{has_queued_output, reset_on_close};
 pub use contact::{IsolationCause, LastContact};
 pub use credentials::{Access, Credentials, Grant, RELOAD_INTERVAL};
 pub use delay::{Delay, DelayQueue};
@@ -42,6 +45,7 @@ pub use listener::{
 };
 pub use memory::{MAX_SMALL_REPLY_BYTES, MemoryAccount, MemoryCharge, MemoryLimits};
 pub use negotiation::{OUTDATED_CONNECTIONS_METRIC, VersionMismatch};
+pub use pacing::pace_task;
 pub use polling::PollingTrigger;
 pub use server::{get_connection_id, get_input_counter, require_write_access};
 pub use socket::{InputCounter, Socket};

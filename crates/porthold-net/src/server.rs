@@ -52,8 +52,7 @@ const MAX_ERROR_RESETS: usize = 1024;
 const ARRIVAL_QUEUE_LENGTH: usize = 256;
 /// The time for the TLS and HTTP/2 handshakes and the first authenticated call.
 const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
-/// What the kernel may queue for an accepted connection. No account is charged for it, and it is sent even
-/// after a log's reader has moved on.
+/// What the kernel may queue for an accepted connection. It is sent even after a log's reader has moved on.
 pub(crate) const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// Marks a call from a node. It counts only together with the read-write token.
 pub(crate) const NODE_CALL_HEADER: &str = "porthold-from-node";

@@ -16,6 +16,7 @@ mod table;
 mod tests;
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -36,7 +37,7 @@ const KEEPALIVE: TcpKeepalive =
 /// A listening socket.
 pub trait Accept {
     /// The socket of one connection.
-    type Stream;
+    type Stream: AsRawFd;
 
     /// Returns the next connection. Cancel safe.
     fn accept_stream(&self) -> impl Future<Output = io::Result<Self::Stream>> + Send;
@@ -91,7 +92,11 @@ impl<Socket: Accept> Listener<Socket> {
             loop {
                 match table.make_vacancy() {
                     Vacancy::Available => match socket.accept_stream().await {
-                        Ok(stream) => return (stream, table.add_connection()),
+                        Ok(stream) => {
+                            let permit = table.add_connection();
+                            permit.get_memory_account().set_socket(&stream);
+                            return (stream, permit);
+                        }
                         Err(error) => {
                             if !std::mem::replace(&mut has_warned, true) {
                                 tracing::warn!(%error, "cannot accept a connection");

@@ -1,5 +1,6 @@
 //! The listener's rules, on a socket that always has a connection waiting and a virtual clock.
 
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Waker};
@@ -20,12 +21,12 @@ struct MockSocket {
 }
 
 impl Accept for MockSocket {
-    type Stream = ();
+    type Stream = RawFd;
 
-    async fn accept_stream(&self) -> io::Result<()> {
+    async fn accept_stream(&self) -> io::Result<RawFd> {
         match self.call_count.fetch_add(1, SeqCst).checked_sub(self.error_count) {
             None => Err(rustix::io::Errno::MFILE.into()),
-            Some(index) if index < self.connection_count => Ok(()),
+            Some(index) if index < self.connection_count => Ok(-1),
             Some(_) => std::future::pending().await,
         }
     }

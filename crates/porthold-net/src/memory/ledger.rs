@@ -1,16 +1,19 @@
 //! Counts the bytes of each share and account, and chooses the connections to close.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicUsize};
+use std::sync::{Arc, Barrier};
+use std::thread::Thread;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use porthold_core::metrics::Registry;
-use porthold_core::{Error, Result};
+use porthold_core::{Error, Result, spawn_thread};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::socket_queues::{MAX_UNSAMPLED_ACCOUNTS, abort_socket, limit_socket_queues};
 use super::{MAX_SMALL_REPLY_BYTES, MemoryAccount};
 
 /// The connections that compete for one limit, in ascending order of trust.
@@ -23,8 +26,20 @@ pub(crate) enum Share {
     Unlimited,
 }
 
+impl Share {
+    /// Ranks an account of `bytes` for eviction. Before authentication, age counts too, since a real
+    /// client authenticates within milliseconds. `later_count` accounts are younger.
+    pub(super) fn compute_score(self, bytes: usize, later_count: u64) -> u64 {
+        let weight = if self == Self::Unauthenticated { later_count + 1 } else { 1 };
+        weight.saturating_mul(bytes as u64)
+    }
+}
+
 const SHARES: [Share; 4] =
     [Share::Unauthenticated, Share::ReadOnly, Share::ReadWrite, Share::Unlimited];
+
+pub(super) const LIMITED_SHARES: [Share; 3] =
+    [Share::Unauthenticated, Share::ReadOnly, Share::ReadWrite];
 
 /// The bytes above which each share of a port closes connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +47,8 @@ pub struct MemoryLimits {
     pub(super) unauthenticated_bytes: usize,
     pub(super) read_only_bytes: usize,
     pub(super) read_write_bytes: usize,
+    /// For each of [`LIMITED_SHARES`], together with the kernel's queues.
+    pub(super) total_bytes: [usize; 3],
 }
 
 impl MemoryLimits {
@@ -40,6 +57,7 @@ impl MemoryLimits {
         unauthenticated_bytes: 32 << 20,
         read_only_bytes: 64 << 20,
         read_write_bytes: 256 << 20,
+        total_bytes: [32 << 20, 128 << 20, 384 << 20],
     };
 
     /// For a compute's client port. The first share fits 10,000 clients that wait for a TLS handshake.
@@ -47,6 +65,7 @@ impl MemoryLimits {
         unauthenticated_bytes: 128 << 20,
         read_only_bytes: 128 << 20,
         read_write_bytes: 512 << 20,
+        total_bytes: [128 << 20, 128 << 20, 768 << 20],
     };
 
     /// For the admin port of any node.
@@ -54,6 +73,7 @@ impl MemoryLimits {
         unauthenticated_bytes: 16 << 20,
         read_only_bytes: 16 << 20,
         read_write_bytes: 128 << 20,
+        total_bytes: [16 << 20, 24 << 20, 192 << 20],
     };
 
     fn get_limit(self, share: Share) -> usize {
@@ -73,6 +93,7 @@ pub(crate) struct MemoryBudget {
     ledger: Mutex<Ledger>,
     /// By share.
     large_replies: [LargeReplies; SHARES.len()],
+    sampler: Mutex<Option<Thread>>,
 }
 
 #[derive(Debug)]
@@ -105,7 +126,12 @@ impl MemoryBudget {
             bytes: Arc::new(Semaphore::new(limits.get_limit(share) / 2)),
             waiters: Arc::default(),
         });
-        Arc::new(Self { limits, ledger: Mutex::default(), large_replies })
+        Arc::new(Self {
+            limits,
+            ledger: Mutex::default(),
+            large_replies,
+            sampler: Mutex::default(),
+        })
     }
 
     /// Returns the account of a new connection. The budget keeps it until it is closed.
@@ -116,20 +142,52 @@ impl MemoryBudget {
             budget: self.clone(),
             id: ledger.last_account_id,
             share: AtomicU8::new(Share::Unauthenticated as u8),
+            descriptor: AtomicI32::new(-1),
+            can_abort: false.into(),
             bytes: AtomicUsize::new(0),
             is_closed: AtomicBool::new(false),
             turn_count: AtomicUsize::new(0),
             waker: AtomicWaker::new(),
         });
         ledger.get_usage(&account).open_accounts.insert(account.id, account.clone());
+        drop(ledger);
+        if account.id % MAX_UNSAMPLED_ACCOUNTS == 1 {
+            self.notify_sampler();
+        }
         MemoryAccount(Some(account))
+    }
+
+    pub(super) fn get_total_limit(&self, share: Share) -> usize {
+        self.limits.total_bytes[share as usize]
+    }
+
+    /// Passes the open accounts of `share` to `visit`, oldest first, under the ledger's lock.
+    pub(super) fn visit_accounts(&self, share: Share, visit: impl FnMut(Arc<Account>)) {
+        self.ledger.lock().shares[share as usize].open_accounts.values().cloned().for_each(visit);
+    }
+
+    /// Starts the thread that samples the sockets, or else makes a sample due.
+    fn notify_sampler(self: &Arc<Self>) {
+        let mut sampler = self.sampler.lock();
+        if let Some(thread) = &*sampler {
+            return thread.unpark();
+        }
+        let (budget, started) = (Arc::downgrade(self), Arc::new(Barrier::new(2)));
+        let barrier = started.clone();
+        match spawn_thread("socket-queues", move || limit_socket_queues(&budget, &barrier)) {
+            Ok(handle) => {
+                started.wait();
+                *sampler = Some(handle.thread().clone());
+            }
+            Err(error) => tracing::warn!(%error, "cannot start a thread to measure sockets yet"),
+        }
     }
 
     /// Adds the budget's measurements, with names that start with `prefix`.
     pub fn collect_metrics(&self, prefix: &str, registry: &mut Registry) {
         let ledger = self.ledger.lock();
         let mut total_bytes = 0;
-        for share in [Share::Unauthenticated, Share::ReadOnly, Share::ReadWrite] {
+        for share in LIMITED_SHARES {
             let usage = &ledger.shares[share as usize];
             let free_bytes = self.large_replies[share as usize].bytes.available_permits();
             total_bytes += usage.open_bytes + usage.closed_bytes;
@@ -175,18 +233,19 @@ impl Ledger {
     }
 
     fn evict_account(&mut self, account: &Account) {
-        self.evicted_total += u64::from(self.close_account(account));
+        if self.close_account(account) {
+            self.evicted_total += 1;
+            account.abort_socket();
+        }
     }
 
     /// Returns the largest open account of `share`, once `requester` has `added_bytes` more.
-    /// Before authentication, age counts too, since a real client authenticates within milliseconds.
     fn find_victim(&self, requester: &Account, added_bytes: usize) -> Arc<Account> {
         let share = requester.get_share();
         let compute_score = |account: &&Arc<Account>| {
             let added_bytes = if account.id == requester.id { added_bytes } else { 0 };
             let later_count = self.last_account_id - account.id;
-            let weight = if share == Share::Unauthenticated { later_count + 1 } else { 1 };
-            weight.saturating_mul((account.get_bytes() + added_bytes) as u64)
+            share.compute_score(account.get_bytes() + added_bytes, later_count)
         };
         let accounts = self.shares[share as usize].open_accounts.values();
         accounts.max_by_key(compute_score).expect("the requester is open").clone()
@@ -198,6 +257,10 @@ pub(super) struct Account {
     budget: Arc<MemoryBudget>,
     id: u64,
     share: AtomicU8,
+    /// Of its socket, which may close just before the account does. A measurement tolerates that.
+    descriptor: AtomicI32,
+    /// Whether `descriptor` stays open until this is cleared.
+    can_abort: Mutex<bool>,
     bytes: AtomicUsize,
     is_closed: AtomicBool,
     /// The large replies that it has.
@@ -215,6 +278,26 @@ impl std::fmt::Debug for Account {
 impl Account {
     pub fn get_share(&self) -> Share {
         SHARES[usize::from(self.share.load(Acquire))]
+    }
+
+    pub fn get_descriptor(&self) -> RawFd {
+        self.descriptor.load(Relaxed)
+    }
+
+    pub fn set_descriptor(&self, descriptor: RawFd) {
+        self.descriptor.store(descriptor, Relaxed);
+    }
+
+    pub fn allow_abort(&self, can_abort: bool) {
+        *self.can_abort.lock() = can_abort;
+    }
+
+    /// Frees the kernel's queues, which would otherwise stay until a busy worker polls the connection.
+    fn abort_socket(&self) {
+        let can_abort = self.can_abort.lock();
+        if *can_abort {
+            abort_socket(self.get_descriptor());
+        }
     }
 
     pub fn get_bytes(&self) -> usize {

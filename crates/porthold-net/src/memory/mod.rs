@@ -5,11 +5,14 @@
 //! 3. A share that exceeds its limit closes its largest connection. It never exceeds 3/2 of the limit.
 //! 4. A large reply instead waits for its turn, in a further half of the limit.
 //! 5. Nodes and the writer have no limit, so commits and replication never wait for a reader.
+//! 6. Each share has a second limit that includes the kernel's queues, and closes the largest too.
 
 mod ledger;
+mod socket_queues;
 #[cfg(test)]
 mod tests;
 
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +27,7 @@ use tokio::time::timeout;
 use self::ledger::Account;
 pub use self::ledger::MemoryLimits;
 pub(crate) use self::ledger::{MemoryBudget, Share};
+pub(crate) use self::socket_queues::{MAX_SHORT_QUEUE_BYTES, measure_socket_queues};
 
 /// A longer reply is large: it waits for its turn.
 pub const MAX_SMALL_REPLY_BYTES: usize = 1 << 20;
@@ -62,6 +66,34 @@ impl MemoryAccount {
         self.get_share() == Share::ReadOnly
     }
 
+    /// Returns whether the connection has not presented the read-write token.
+    pub fn is_untrusted(&self) -> bool {
+        self.get_share() <= Share::ReadOnly
+    }
+
+    /// Makes the queues of `socket` count for the account, instead of those of an earlier one.
+    pub(crate) fn set_socket(&self, socket: &impl AsRawFd) {
+        if let Some(account) = &self.0 {
+            account.set_descriptor(socket.as_raw_fd());
+        }
+    }
+
+    /// Lets an eviction reset the account's `socket` from another thread. Call [`Self::forbid_abort`]
+    /// before its descriptor is closed.
+    pub fn allow_abort(&self, socket: &impl AsRawFd) {
+        self.set_socket(socket);
+        if let Some(account) = &self.0 {
+            account.allow_abort(true);
+        }
+    }
+
+    /// Ends the effect of [`Self::allow_abort`].
+    pub fn forbid_abort(&self) {
+        if let Some(account) = &self.0 {
+            account.allow_abort(false);
+        }
+    }
+
     /// Moves the account to `share`, unless it is in a higher one.
     pub(crate) fn raise_share(&self, share: Share) {
         if let Some(account) = self.get_limited() {
@@ -82,7 +114,7 @@ impl MemoryAccount {
     }
 
     /// Is ready once the connection must close. One waker is kept.
-    pub(crate) fn poll_closed(&self, context: &mut Context<'_>) -> Poll<()> {
+    pub fn poll_closed(&self, context: &mut Context<'_>) -> Poll<()> {
         self.poll_account(context, |_| false)
     }
 

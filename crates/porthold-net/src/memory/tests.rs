@@ -1,4 +1,6 @@
-use std::future::{pending, ready};
+use std::future::{pending, poll_fn, ready};
+use std::io::{ErrorKind, Write};
+use std::net::{TcpListener, TcpStream};
 
 use futures::poll;
 use tokio::sync::oneshot;
@@ -11,6 +13,7 @@ const LIMITS: MemoryLimits = MemoryLimits {
     unauthenticated_bytes: MIB,
     read_only_bytes: 32 * MIB,
     read_write_bytes: 32 * MIB,
+    total_bytes: [MIB, 40 * MIB, 40 * MIB],
 };
 
 fn open_accounts<const COUNT: usize>(shares: [Share; COUNT]) -> [MemoryAccount; COUNT] {
@@ -91,4 +94,21 @@ async fn stalled_large_reply_is_closed_once_another_waits() {
     advance(CONTENDED_STALL_TIMEOUT).await;
     assert!(poll!(&mut send).is_pending());
     assert!(!is_open(&stalled));
+}
+
+#[tokio::test]
+async fn unread_input_counts_for_its_share_and_is_freed_without_the_owner() {
+    let [flooded, other] = open_accounts([Share::Unauthenticated; 2]);
+    let _charges = [&flooded, &other].map(|account| account.charge(MIB / 2 - 8192).unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (socket, _) = listener.accept().unwrap();
+    flooded.allow_abort(&socket);
+    client.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+    let error = std::iter::repeat_with(|| client.write(&[0; 4096])).find_map(Result::err).unwrap();
+    assert!(matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe), "{error}");
+    poll_fn(|context| flooded.poll_closed(context)).await;
+    flooded.forbid_abort();
+    assert_eq!(measure_socket_queues(socket.as_raw_fd()).input_bytes, 0);
+    assert!(is_open(&other));
 }

@@ -16,7 +16,7 @@ use futures::{SinkExt, StreamExt};
 use porthold_core::{Error, Lsn, Priority, Result, Shard};
 use porthold_net::{
     DelayQueue, FramedConnection, LazyTimer, MemoryAccount, MemoryCharge, PollingTrigger,
-    describe_connection_error,
+    describe_connection_error, pace_task,
 };
 use porthold_protocol::frame::{begin_frame, end_frame};
 use porthold_protocol::page_reads::{
@@ -151,7 +151,8 @@ impl Session {
     pub async fn run(mut self) {
         let mut result = poll_fn(|context| self.poll_connection(context)).await.map(|()| self);
         while let Ok(session) = result {
-            let task = session.placement.runtime.clone().spawn(session.continue_after_move());
+            let (runtime, account) = (session.placement.runtime.clone(), session.account.clone());
+            let task = runtime.spawn(pace_task(account, session.continue_after_move()));
             let Ok(next_result) = AbortOnDropHandle::new(task).await else { return };
             result = next_result;
         }
