@@ -11,7 +11,7 @@ counting, so the main job pays one atomic load for each charge.
   is never the largest. Before authentication the score is bytes times age, because a flood can match a real client's size but not its youth.
 - **Large replies wait in turn**, before they are built. Forty computes that start together each need a page set of up to 21 MB, and would
   otherwise close each other. The build runs in a task of its own that keeps the turn, or a client could cancel calls to pile up blocking threads.
-- **A subscription holds no large entry.** It reads 32 KiB at a time, from memory or from the segment, so a slow link keeps no turn. The frame's checksum
+- **A subscription holds no large entry.** It reads up to 32 KiB at a time, and less in a crowded share, from memory or from the segment, so a slow link keeps no turn. The frame's checksum
   is computed over the parts, and a corrupt frame fails before the last one. A client uses only whole batches.
 - **Fetches are postponed.** A worker returns the job of a session that has 192 KiB of unsent replies. The job keeps its priority and deadline.
 
@@ -82,8 +82,9 @@ default arenas the log nodes passed at 453 of 476 MiB. With arenas of 32 MiB the
 ## What remains
 
 - Holders of one token can close each other's connections, and queue each other's large replies.
-- A client with the read-write token can claim to be a node. The relay, peer-read, membership and write-lock services require that token, and
+- A client with the read-write token can claim to be a node. That gains it nothing: nodes have no other credential, and the token can already
+  overwrite any page or isolate any node ([SECURITY.md](../../SECURITY.md)). No client library makes the claim. The relay, peer-read, membership and write-lock services require that token, and
   are charged only for their connection.
-- A page set or an id file of over 1 MiB keeps its turn until a slow client has received it. So does a subscription's first entry, if it starts inside one.
+- A page set or an id file of over 1 MiB keeps its turn until a slow client has received it, if the share is half full. So does a subscription's first entry, if it starts inside one.
 - The listener's backlog holds up to 4,096 connections with their input. It is outside every share, and no cgroup is charged for it before the accept.
 - Bandwidth has no shares.

@@ -27,7 +27,7 @@ use crate::storage::{EntryReader, MIN_SHARED_BYTES, ReadPlan};
 const MAX_BATCH_BYTES: u64 = 64 << 10;
 /// The parts in which a large entry is encoded for a shard.
 const PART_BYTES: usize = 512 << 10;
-/// What a subscription with a limited account holds of a large entry. It is one fragment.
+/// The most that a subscription with a limited account holds of a large entry. It is one fragment.
 const ENTRY_PART_BYTES: usize = 32 << 10;
 /// Bounds the threads that read such parts. A part that waited for a bulk thread would look like a lost
 /// node, since no heartbeat can be sent inside a batch.
@@ -264,10 +264,11 @@ async fn read_batch(
     position: Lsn,
 ) -> Result<(Lsn, Lsn, Payload)> {
     let Content::Shard(shard) = content else {
-        let plan = shared.get_storage()?.plan_committed_read(position, MAX_BATCH_BYTES)?;
+        let max_bytes = account.choose_part_bytes(MAX_BATCH_BYTES as usize) as u64;
+        let plan = shared.get_storage()?.plan_committed_read(position, max_bytes)?;
         let (start_lsn, end_lsn) = plan.get_interval();
-        // Only a single entry exceeds `MAX_BATCH_BYTES`.
-        if account.is_limited() && plan.payload_bytes > MAX_BATCH_BYTES && start_lsn == position {
+        // Only a single entry exceeds `max_bytes`.
+        if account.is_limited() && plan.payload_bytes > max_bytes && start_lsn == position {
             return Ok((position, end_lsn, stream_entry(shared, account, plan).await?));
         }
         let plan_bytes = plan.payload_bytes as usize;
@@ -309,12 +310,13 @@ async fn stream_entry(
     account: &MemoryAccount,
     plan: ReadPlan,
 ) -> Result<Payload> {
-    let charge = account.charge(ENTRY_PART_BYTES)?;
+    let part_bytes = account.choose_part_bytes(ENTRY_PART_BYTES);
+    let charge = account.charge(part_bytes)?;
     let (shared, reader) = (shared.clone(), Box::new(EntryReader::new(&plan)));
     let entry_bytes = reader.count_remaining_bytes();
     drop(plan);
     let mut parts = stream::try_unfold(reader, move |reader| {
-        read_entry_part(shared.clone(), reader).map_ok(Some)
+        read_entry_part(shared.clone(), reader, part_bytes).map_ok(Some)
     })
     .boxed();
     let first_part = parts.try_next().await?.unwrap_or_default();
@@ -324,14 +326,15 @@ async fn stream_entry(
 async fn read_entry_part(
     shared: Arc<Shared>,
     mut reader: Box<EntryReader>,
+    part_bytes: usize,
 ) -> Result<(Bytes, Box<EntryReader>)> {
-    if let Some(part) = reader.read_memory_part(shared.get_storage()?, ENTRY_PART_BYTES)? {
+    if let Some(part) = reader.read_memory_part(shared.get_storage()?, part_bytes)? {
         return Ok((part, reader));
     }
     let permit = ENTRY_PART_THREADS.acquire().await.expect("it is never closed");
     let read = shared.run_blocking(move |_, storage| {
         let _permit = permit;
-        Ok((reader.read_disk_part(storage, ENTRY_PART_BYTES)?, reader))
+        Ok((reader.read_disk_part(storage, part_bytes)?, reader))
     });
     read.await
 }

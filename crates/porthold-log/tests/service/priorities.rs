@@ -137,6 +137,28 @@ async fn read_only_client_neither_reports_a_lag_to_the_writer_nor_reads_commit_i
     assert!(matches!(outcome, Err(Error::Unauthorized(_))), "{outcome:?}");
 }
 
+/// The `h2` crate closes a connection with about 150 unread small frames in this transport's window.
+#[tokio::test]
+async fn unread_subscription_resumes_without_a_gap_and_fails_no_other_call() {
+    let cluster = TestCluster::start_with_stable_leader().await;
+    let mut history = History::open(&cluster.connect("primary")).await;
+    let transport = Transport::default().clone_as_read_only();
+    let log = LogClient::new(Arc::new(cluster.create_config(CLIENT)), transport, "reader").unwrap();
+    let mut stream = log.subscribe(Lsn(0));
+    let mut position = stream.try_next().await.unwrap().unwrap().end_lsn();
+    let count_subscribers = |node| cluster.get_metric(node, "log_subscribers");
+    while [0, 1, 2].map(count_subscribers) != [0; 3] {
+        history.add_commit(&[], &[(PageId(1), create_patch(0, b"x"))]);
+        history.commit_batch().await;
+        log.read_status(create_deadline()).await.unwrap();
+    }
+    while position < history.get_end_lsn() {
+        let batch = stream.try_next().await.unwrap().unwrap();
+        assert_eq!(batch.start_lsn, position);
+        position = batch.end_lsn();
+    }
+}
+
 /// Subscribes on node `index`, and reports every 20 ms that nothing has arrived, until the stream ends.
 async fn report_starvation(cluster: &TestCluster, index: usize, transport: &Transport) {
     let config = cluster.create_config(CLIENT);

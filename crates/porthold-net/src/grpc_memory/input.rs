@@ -25,6 +25,8 @@ const CONNECTION_BYTES: usize = 32 << 10;
 /// The input after which the connection's task yields, so that its calls are charged and others run.
 const UNAUTHENTICATED_TURN_BYTES: usize = 256;
 const READ_ONLY_TURN_BYTES: usize = 1024;
+/// What the kernel may queue, so that every connection that fits in the read-only share can be behind.
+const READ_ONLY_UNSENT_BYTES: u32 = 32 << 10;
 /// An unauthenticated connection that holds more is not read, until the socket takes its refusals.
 const MAX_UNAUTHENTICATED_BYTES: usize = 128 << 10;
 
@@ -55,6 +57,8 @@ pub(crate) struct MeteredStream {
     turn_frame_count: usize,
     next_turn: Option<JoinHandle<()>>,
     buffers: MemoryCharge,
+    /// Whether the socket has the limit of [`READ_ONLY_UNSENT_BYTES`].
+    has_short_queue: bool,
 }
 
 impl MeteredStream {
@@ -69,6 +73,7 @@ impl MeteredStream {
             turn_bytes: 0,
             turn_frame_count: 0,
             next_turn: None,
+            has_short_queue: false,
         })
     }
 
@@ -126,7 +131,12 @@ impl AsyncRead for MeteredStream {
                 ready!(this.calls.account.poll_release(context, MAX_UNAUTHENTICATED_BYTES));
                 UNAUTHENTICATED_TURN_BYTES
             }
-            Share::ReadOnly => READ_ONLY_TURN_BYTES,
+            Share::ReadOnly => {
+                if !std::mem::replace(&mut this.has_short_queue, true) {
+                    this.stream.limit_unsent_bytes(READ_ONLY_UNSENT_BYTES)?;
+                }
+                READ_ONLY_TURN_BYTES
+            }
             _ => return Pin::new(&mut this.stream).poll_read(context, buffer),
         };
         let result = this.poll_turn(context, buffer, max_turn_bytes);

@@ -384,6 +384,22 @@ impl Account {
         Ok(turn.expect("the semaphore is never closed"))
     }
 
+    /// Returns what this share has free for each of its connections.
+    pub fn compute_spare_bytes(&self) -> usize {
+        let mut ledger = self.budget.ledger.lock();
+        let limit = self.budget.limits.get_limit(self.get_share());
+        let usage = ledger.get_usage(self);
+        limit.saturating_sub(usage.open_bytes) / usage.open_accounts.len().max(1)
+    }
+
+    /// Returns whether the share stays under half of its limit with `bytes` more.
+    pub fn has_spare_room(&self, bytes: usize) -> bool {
+        let mut ledger = self.budget.ledger.lock();
+        let limit = self.budget.limits.get_limit(self.get_share());
+        let usage = ledger.get_usage(self);
+        usage.open_bytes + usage.closed_bytes + bytes < limit / 2
+    }
+
     /// Returns whether a large reply of this share waits for its turn.
     pub fn is_turn_awaited(&self) -> bool {
         Arc::strong_count(&self.budget.large_replies[self.get_share() as usize].waiters) > 1

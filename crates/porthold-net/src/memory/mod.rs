@@ -3,7 +3,8 @@
 //! 1. Each connection has a [`MemoryAccount`] in the [`Share`] of its token, and takes nothing from another.
 //! 2. Memory is charged before it is allocated, and stays charged until it is freed.
 //! 3. A share that exceeds its limit closes its largest connection. It never exceeds 3/2 of the limit.
-//! 4. A large reply instead waits for its turn, in a further half of the limit.
+//! 4. A large reply instead waits for its turn, in a further half of the limit. It ends that once it is
+//!    built, if the share has room.
 //! 5. Nodes and the writer have no limit, so commits and replication never wait for a reader.
 //! 6. Each share has a second limit that includes the kernel's queues, and closes the largest too.
 
@@ -33,6 +34,9 @@ pub(crate) use self::socket_queues::{MAX_SHORT_QUEUE_BYTES, measure_socket_queue
 pub const MAX_SMALL_REPLY_BYTES: usize = 1 << 20;
 /// The least that a large reply takes while it is built, which also bounds the blocking threads.
 const MIN_BUILD_BYTES: usize = 8 << 20;
+/// A stream holds about this many times the length of its parts: in its source, its queue and HTTP/2.
+const PART_COPY_COUNT: usize = 8;
+const MIN_PART_BYTES: usize = 1 << 10;
 /// How long a client may accept no part of a large reply while another waits for its turn.
 const CONTENDED_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for any reply, since one can keep files from being deleted.
@@ -133,6 +137,13 @@ impl MemoryAccount {
         if account.is_closed() || is_ready(account) { Poll::Ready(()) } else { Poll::Pending }
     }
 
+    /// Returns the length, up to `max_bytes`, of the parts in which every connection of the share can
+    /// stream a reply at once.
+    pub fn choose_part_bytes(&self, max_bytes: usize) -> usize {
+        let Some(account) = self.get_limited() else { return max_bytes };
+        (account.compute_spare_bytes() / PART_COPY_COUNT).max(MIN_PART_BYTES).min(max_bytes)
+    }
+
     /// Returns a charge of no bytes.
     pub fn create_charge(&self) -> MemoryCharge {
         MemoryCharge { account: self.get_limited().cloned(), bytes: 0, turn: None }
@@ -179,8 +190,11 @@ impl MemoryAccount {
         };
         let reply = reply?;
         let reply_bytes = measure(&reply);
+        // A slow client would keep its turn for as long as the transfer takes.
+        let keeps_turn = reply_bytes > MAX_SMALL_REPLY_BYTES
+            && self.get_limited().is_some_and(|account| !account.has_spare_room(reply_bytes));
         match &mut charge.turn {
-            Some(turn) if reply_bytes > MAX_SMALL_REPLY_BYTES => {
+            Some(turn) if keeps_turn => {
                 drop(turn.split(turn.num_permits().saturating_sub(reply_bytes)));
             }
             _ => charge.resize(reply_bytes)?,

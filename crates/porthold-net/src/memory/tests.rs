@@ -112,3 +112,21 @@ async fn unread_input_counts_for_its_share_and_is_freed_without_the_owner() {
     assert_eq!(measure_socket_queues(socket.as_raw_fd()).input_bytes, 0);
     assert!(is_open(&other));
 }
+
+#[tokio::test(start_paused = true)]
+async fn unsent_large_reply_delays_no_other_while_the_share_has_room() {
+    let [slow, other] = open_accounts([Share::ReadOnly; 2]);
+    let _charge = build_large_reply(&slow, 12 * MIB).await;
+    drop(timeout(STALL_TIMEOUT, build_large_reply(&other, 12 * MIB)).await.unwrap());
+}
+
+/// A known issue: the client is slow, but never stalls.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a slow client has kept its turn")]
+async fn unsent_large_replies_that_fill_half_of_the_share_delay_no_other() {
+    let [first, second, other] = open_accounts([Share::ReadOnly; 3]);
+    let _first_charge = build_large_reply(&first, 12 * MIB).await;
+    let _second_charge = build_large_reply(&second, 12 * MIB).await;
+    let build = timeout(STALL_TIMEOUT, build_large_reply(&other, 12 * MIB));
+    drop(build.await.expect("a slow client has kept its turn"));
+}
