@@ -57,7 +57,7 @@ impl MemoryLimits {
         unauthenticated_bytes: 32 << 20,
         read_only_bytes: 64 << 20,
         read_write_bytes: 256 << 20,
-        total_bytes: [32 << 20, 128 << 20, 384 << 20],
+        total_bytes: [32 << 20, 96 << 20, 384 << 20],
     };
 
     /// For a compute's client port. The first share fits 10,000 clients that wait for a TLS handshake.
