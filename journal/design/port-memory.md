@@ -48,6 +48,9 @@ that closes with queued output stays in its share until that is delivered.
 - **Reserving 256 KiB for each connection** would admit only 500 idle readers on a compute. It was not built.
 - **A small `SO_RCVBUF` on the listener** also lowers the window scale of writers, which is fixed before the token is known. It was not built.
 
+The main job's cost did not change beyond the noise. At 4,000 queries and 500 commits a second on 3 busy cores, in alternating runs, a replica took 139, 123 and 136 us
+a query before, and 131, 135 and 119 after. That load has only the read-write token, and the later build had other changes too.
+
 ## Cost
 
 `porthold bench --seed 1 --set queries_per_second=6000 --set commits_per_second=3000`, with the whole cluster on 4 cores of a busy 32-core VM,
