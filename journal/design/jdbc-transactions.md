@@ -13,7 +13,7 @@ The options were compared by reading the driver's source.
 | After a failed `commit;`, begin a transaction. In autocommit mode the driver follows each statement with `begin;` and `commit;`, which would end it | `executeUpdate` of a text sends neither, so it would succeed with no commit |
 | Leave a failed transaction | Safe, but no retry without `rollback()` succeeds. The common `finally { setAutoCommit(true); }` leaves a connection that refuses all, and on which the driver refuses `rollback()` |
 | Report success, and fail the driver's next statement, which does tell the two apart | Any other sender of `commit;` would get an acknowledgement of a lost commit |
-| **Read the Java stack** | Chosen. It is exact, affects no other driver, and runs only after a failed `BEGIN`, `COMMIT` or `ROLLBACK` |
+| **Read the Java stack** | Chosen. It is exact, affects no other driver, and runs only at a `BEGIN`, or after a failed `COMMIT` or `ROLLBACK` |
 
 `jdbc.rs` finds the virtual machine if the process has loaded one, and reads the calling thread's stack through JNI. The library then does what
 the driver has skipped:

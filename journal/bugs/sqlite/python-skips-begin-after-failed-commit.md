@@ -3,8 +3,8 @@
 - **Found by:** a tester of the connectors.
 - **Symptom:** A pooled SQLAlchemy connection on Python's own `sqlite3` paid three times, and reported each attempt as failed.
 - **Cause:** `commit()` runs `COMMIT` and then `BEGIN`, which an error skips. SQLAlchemy sends no rollback then.
-- **Fix:** After a failed `COMMIT`, the library finds the connection's Python object among the garbage collector's, and reads its `autocommit`. If that is `False`, it begins a transaction, as for JDBC.
-- **Tried first:** Refusing a write with no `BEGIN` on a connection that had never used autocommit mode. For every language, that broke 13 tests whose programs rightly retry in that mode.
-  For Python alone, a second tester showed that it erred both ways.
-- **Test:** `sqlalchemy_pool_commits_statements_alone`, `sqlalchemy_setup_statement_disables_fix` and `python_autocommit_connection_stays_failed`.
-- **Cost:** Such a failed `COMMIT` takes the interpreter's lock and lists all of its objects. Not measured. By reading, the search misses a connection that was open at `gc.freeze()`.
+- **Fix:** The module finalizes its own `BEGIN` at once, and keeps an application's in its statement cache. That shows the mode. A failed `COMMIT` in it leaves a failed transaction, which `rollback()` ends.
+- **Tried first:** Refusing a write with no `BEGIN` on a connection that had never used autocommit mode. For every language, that broke 13 tests whose programs rightly retry in that mode. For Python alone, a second tester showed that it erred both ways.
+- **Tried next:** Reading `autocommit` from the connection's object, found among the garbage collector's. A third tester showed that taking the interpreter's lock under the connection's mutex deadlocks the process. It also discarded a signal's exception, and missed frozen objects.
+- **Test:** `sqlalchemy_pool_commits_statements_alone`, `sqlalchemy_setup_statement_disables_fix`, `python_autocommit_connection_stays_failed`, `python_failed_commit_deadlocks_threads`, `python_failed_commit_discards_signal_exception`, `python_mode_lookup_misses_connection` and `wheel_failed_commit_fails_next_transaction`.
+- **Cost:** A pool's next borrower fails once. By reading, a program that runs `BEGIN` with `cached_statements=0` or as a whole script must also roll back after a failed `COMMIT`.

@@ -1,6 +1,6 @@
 """On Python 3.12 or later, one failed commit makes an autocommit connection refuse every later statement.
 
-The connections do not use `autocommit=False`. `check_skipped_begin` starts a failed transaction all the same, and an
+The connections do not use `autocommit=False`. An
 autocommit program sends no ROLLBACK. The fault is one restart of the primary. `--control` leaves it out.
 """
 

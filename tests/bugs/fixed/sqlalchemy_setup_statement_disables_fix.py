@@ -1,7 +1,7 @@
 """With `autocommit=False`, one failed commit still makes retries pay again, or a transaction read two snapshots (SQ1).
 
-"attach": a connect listener has run ATTACH outside a transaction, which sets `uses_autocommit` for good.
-"reader": the next borrower only reads, which `check_skipped_begin` allows outside a transaction.
+"attach": a connect listener has run ATTACH outside a transaction.
+"reader": the next borrower only reads.
 The fault is one restart of the primary. `--control` leaves it out.
 """
 
@@ -40,6 +40,13 @@ def send_payment(engine, nodes=None):
         return False
 
 
+def query_total(engine, observer):
+    with Session(engine) as session:
+        first_balance = session.scalar(text("SELECT balance FROM accounts WHERE id = 1"))
+        observer.execute("UPDATE accounts SET balance = balance + iif(id = 1, -10, 10)")
+        return first_balance + session.scalar(text("SELECT balance FROM accounts WHERE id = 2"))
+
+
 def main():
     with cluster.Cluster("--replicas", 1).create() as nodes:
         observer = sqlite_support.connect_database(nodes.file, "node=replica-0&role=primary")
@@ -53,10 +60,11 @@ def main():
 
         engine = sqlalchemy.create_engine(url, connect_args={"autocommit": False})
         assert send_payment(engine, nodes) == sqlite_support.IS_CONTROL
-        with Session(engine) as session:
-            total = session.scalar(text("SELECT balance FROM accounts WHERE id = 1"))
-            observer.execute("UPDATE accounts SET balance = balance + iif(id = 1, -10, 10)")
-            total += session.scalar(text("SELECT balance FROM accounts WHERE id = 2"))
+        try:
+            total = query_total(engine, observer)
+        except sqlalchemy.exc.OperationalError:
+            # The first borrower ends the failed transaction.
+            total = query_total(engine, observer)
     print(f"expected 25 for each commit, and total=100; actual {commit_count=} {paid_amount=} {total=}")
     return int(paid_amount != 25 * commit_count or total != 100)
 

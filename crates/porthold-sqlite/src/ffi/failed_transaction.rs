@@ -17,10 +17,11 @@ use rusqlite::ffi::{
 
 use super::api::{borrow_text, get_api};
 use super::control_statement::ControlStatement;
-use super::jdbc::{JdbcMethod, is_java_thread};
-use super::python::has_autocommit_off;
+use super::driver_mode::DriverMode;
+use super::jdbc::JdbcMethod;
 use super::report::get_last_error;
 use super::savepoint_observer::add_savepoint_observer;
+use super::statement_checks::get_checked_state;
 use super::trace::Tracer;
 use crate::error::{VfsError, VfsResult};
 
@@ -40,23 +41,6 @@ const HEADER_PRAGMAS: [&str; 5] =
     ["application_id", "data_version", "freelist_count", "schema_version", "user_version"];
 /// The first version in which they check for an interrupt, and so can be refused as they start.
 const INTERRUPTIBLE_PRAGMA_VERSION_NUMBER: c_int = 3_040_000;
-
-/// A driver that can assume an open transaction at all times.
-#[derive(Clone, Copy, PartialEq)]
-enum Driver {
-    Jdbc,
-    Python,
-}
-
-impl Driver {
-    #[inline]
-    fn from_begin_text(sql: &CStr) -> Option<Self> {
-        if sql == c"BEGIN" {
-            return Some(Self::Python);
-        }
-        (sql == c"begin;" || JDBC_BEGIN_TEXTS.contains(&sql)).then_some(Self::Jdbc)
-    }
-}
 
 /// The explicit transaction as the application knows it, which only its outermost statements change.
 #[derive(Default)]
@@ -83,10 +67,7 @@ pub(super) struct Transaction {
     has_failed_commit: Cell<bool>,
     /// The outermost statements that have started since its `BEGIN`.
     statement_count: Cell<u32>,
-    /// The driver whose text its `BEGIN` has. An application can send the same text.
-    driver: Cell<Option<Driver>>,
-    /// The connection's message for `SQLITE_ERROR`, if it had one when the outermost statement started.
-    earlier_message: RefCell<Option<CString>>,
+    driver_mode: DriverMode,
 }
 
 impl Transaction {
@@ -242,14 +223,16 @@ impl Tracer {
         statement: *mut sqlite3_stmt,
     ) -> VfsResult<()> {
         let transaction = &self.transaction;
+        // SAFETY: guaranteed by the caller.
+        unsafe { transaction.driver_mode.record_start(self.connection, statement) };
         if self.connection.is_autocommit() {
             transaction.statement_count.set(0);
-            // SAFETY: guaranteed by the caller.
-            let sql = unsafe { borrow_text((get_api().sql)(statement)) };
-            transaction.driver.set(sql.and_then(Driver::from_begin_text));
         } else {
             transaction.statement_count.update(|count| count.saturating_add(1));
-            transaction.earlier_message.replace(self.get_error_message());
+            if self.has_error_code() {
+                // An empty text clears the last statement's code, which `may_have_lost_terms` must not see.
+                let _ = self.connection.query_rows(c"", |_| {});
+            }
         }
         if !transaction.has_failed() && !transaction.has_failed_commit.get() {
             return Ok(());
@@ -381,26 +364,18 @@ impl Tracer {
     /// A full-text table writes its pending terms under a savepoint, a query or another table's write. It
     /// drops them if that fails with `code`, although SQLite undoes at most that statement.
     fn may_have_lost_terms(&self, code: c_int) -> bool {
-        // The connection does not have the outermost statement's code yet, so a new one is that of a table's own query.
-        let has_nested_error = || {
-            let message = self.get_error_message();
-            message.is_some() && message != *self.transaction.earlier_message.borrow()
-        };
+        // The connection does not have the outermost statement's code yet, so any is that of a table's own query.
         (ROLLBACK_CODES.contains(&code)
             || DENIED_WRITE_CODES.contains(&code)
-            || code == SQLITE_ERROR && has_nested_error())
+            || code == SQLITE_ERROR && self.has_error_code())
             && self.layout.count_transaction_tables(self.connection) > 1
     }
 
-    /// Returns the connection's message if its code is `SQLITE_ERROR`.
+    /// Returns whether the connection's code is `SQLITE_ERROR`.
     #[inline]
-    fn get_error_message(&self) -> Option<CString> {
-        let (api, handle) = (get_api(), self.connection.as_ptr());
-        // SAFETY: this thread has the connection, and the text is copied at once.
-        unsafe {
-            let has_error = (api.extended_errcode)(handle) == SQLITE_ERROR;
-            has_error.then(|| CStr::from_ptr((api.errmsg)(handle)).into())
-        }
+    fn has_error_code(&self) -> bool {
+        // SAFETY: this thread has the connection.
+        unsafe { (get_api().extended_errcode)(self.connection.as_ptr()) == SQLITE_ERROR }
     }
 
     /// Returns whether the transaction has used any database.
@@ -462,8 +437,8 @@ impl Tracer {
             _ => transaction.is_implicit.get(),
         };
         // After `OR ROLLBACK`, JDBC would commit each statement alone, and a pool would pass that mode on.
-        let is_jdbc = || transaction.driver.get() == Some(Driver::Jdbc) && is_java_thread();
-        if !is_requested && code != SQLITE_OK && is_jdbc() {
+        if !is_requested && code != SQLITE_OK && transaction.driver_mode.has_jdbc_transaction.get()
+        {
             transaction.record_failure(&describe_code(code));
         }
         if is_requested || !transaction.has_failed() {
@@ -491,10 +466,6 @@ impl Tracer {
             Some(Commit) => Commit,
             _ => return,
         };
-        let has_python_mode = || {
-            self.transaction.driver.get() == Some(Driver::Python)
-                && has_autocommit_off(self.connection)
-        };
         match (JdbcMethod::find_caller(), control) {
             (Some(JdbcMethod::SetAutoCommit), Commit) => {
                 self.roll_back_transaction();
@@ -515,7 +486,12 @@ impl Tracer {
             (Some(_), Rollback) => unsafe {
                 self.set_result(statement, SQLITE_DONE);
             },
-            (method, Commit) if is_autocommit && (method.is_some() || has_python_mode()) => {
+            // The mode is inferred, so a usable transaction could hold a write that its caller takes for committed.
+            (None, Commit) if is_autocommit && self.has_plain_python_transaction() => {
+                self.begin_deferred_transaction();
+                self.force_failed_transaction(REPEATED_COMMIT_REASON);
+            }
+            (Some(_), Commit) if is_autocommit => {
                 self.begin_deferred_transaction();
                 self.transaction.has_failed_commit.set(true);
             }
@@ -525,6 +501,15 @@ impl Tracer {
             },
             _ => {}
         }
+    }
+
+    /// The wheel, which alone refuses the snapshots of cursors, restores its own mode.
+    fn has_plain_python_transaction(&self) -> bool {
+        // SAFETY: the files are open, and no state is borrowed at an end event.
+        let is_wheel_file =
+            |file| unsafe { get_checked_state(file) }.is_some_and(|it| it.refuses_cursor_snapshots);
+        self.transaction.driver_mode.has_python_transaction.get()
+            && !self.list_files().any(is_wheel_file)
     }
 
     /// Does what `BEGIN` does, which an authorizer or an interrupt could stop.

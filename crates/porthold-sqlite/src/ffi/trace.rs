@@ -294,7 +294,7 @@ impl Tracer {
     }
 
     /// The list is not borrowed between two items.
-    fn list_files(&self) -> impl Iterator<Item = *mut sqlite3_file> {
+    pub(super) fn list_files(&self) -> impl Iterator<Item = *mut sqlite3_file> {
         (0..).map_while(|index| self.files.borrow().get(index).copied())
     }
 

@@ -74,6 +74,8 @@ class Session:
         self.streamed_histories = frozenset(streamed_histories)
         # The thread that serves only this session's request, if it has one.
         self.thread_id: int | None = None
+        # Whether its request is streaming. A task that the request has started can outlive that.
+        self.has_sent_headers = False
         # The error for a lost token, until the session's own thread or its response has reported it.
         self.unreported_error: sqlite3.Error | None = None
         self._keys_with_end_lsn: set[str] = set()
@@ -201,7 +203,8 @@ def join_sessions(database: Database) -> list[Session]:
             member.wait_for_tokens(database)
     finally:
         session.report_lost_token()
-    return sessions if is_in_request else [*sessions, _background_session]
+    is_background = not is_in_request or (session.has_sent_headers and not is_request_thread())
+    return [*sessions, _background_session] if is_background else sessions
 
 
 def _wait_for_finished_requests(database: Database) -> None:

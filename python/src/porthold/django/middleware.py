@@ -3,6 +3,7 @@
 import contextlib
 import io
 import sqlite3
+from typing import Any
 
 from django.core.handlers.exception import response_for_exception
 from django.core.handlers.wsgi import WSGIRequest
@@ -30,13 +31,17 @@ _MAX_UNCHECKED_TOKEN_COUNT = 8
 class SessionTokenMiddleware(MiddlewareMixin):
     """Makes a request see all that its client has read or written, on any worker and replica."""
 
+    def __call__(self, request: HttpRequest) -> Any:
+        try:
+            return super().__call__(request)
+        finally:
+            _finish_cancelled_request(request)
+
     async def __acall__(self, request: HttpRequest) -> HttpResponseBase:
         try:
             return await super().__acall__(request)
         finally:
-            # A request whose client has disconnected is cancelled, and gets no response.
-            if (state := request.META.pop(_META_KEY, None)) is not None:
-                finish_request(state[0])
+            _finish_cancelled_request(request)
 
     def process_request(self, request: HttpRequest) -> None:
         session = read_session(request)
@@ -49,7 +54,8 @@ class SessionTokenMiddleware(MiddlewareMixin):
     ) -> HttpResponseBase:
         session, received_tokens, received_histories = request.META.pop(_META_KEY)
         is_full = len(session.tokens) >= _MAX_UNCHECKED_TOKEN_COUNT
-        if _can_read_in_body(response) or (is_full and has_new_background_token(session)):
+        is_growing = bool(session.tokens - received_tokens) or has_new_background_token(session)
+        if _can_read_in_body(response) or (is_full and is_growing):
             _check_tokens(session)
         if session.unreported_error is not None and response.status_code < 500:
             response = _create_lost_token_response(request, session)
@@ -57,6 +63,7 @@ class SessionTokenMiddleware(MiddlewareMixin):
         new_histories = session.streamed_histories - received_histories
         if _can_read_in_body(response):
             new_histories |= _list_histories()
+            session.has_sent_headers = True
             closers = response._resource_closers  # type: ignore[attr-defined]
             closers.append(lambda: finish_request(session))
         else:
@@ -64,6 +71,12 @@ class SessionTokenMiddleware(MiddlewareMixin):
         write_tokens(response, received_tokens, session.tokens)
         write_histories(response, received_histories - session.streamed_histories, new_histories)
         return response
+
+
+def _finish_cancelled_request(request: HttpRequest) -> None:
+    """A request whose client has disconnected gets no response."""
+    if (state := request.META.pop(_META_KEY, None)) is not None:
+        finish_request(state[0])
 
 
 def _can_read_in_body(response: HttpResponseBase) -> bool:
