@@ -571,7 +571,7 @@ impl<'a> Connection<'a> {
                         );
                         let reply_bytes = scratch.output.len() - reply_start;
                         let stays_open = self.finish_pending_request(reply_bytes);
-                        if self.is_untrusted() {
+                        if self.session.is_read_only() {
                             // Its further requests belong in the other round.
                             scratch.auxiliary_request_count = MAX_AUXILIARY_REQUESTS;
                         }

@@ -6,4 +6,4 @@
 - **Fix:** Every port samples its sockets, and resets the largest connections of a share that exceeds its total. See [port-memory.md](../../design/port-memory.md#the-kernels-queues).
 - **Test:** `tests/bugs/fixed/anonymous_clients_fill_receive_queues.py`, `closed_sockets_keep_unread_replies.py`, `tests/bugs/manual/method_matrix.py`, and Rust `unread_input_counts_for_its_share_and_is_freed_without_the_owner`.
 - **Cost:** One thread for each port, which uses up to 3% of a core unless queues fill. A read-only connection to a compute sends at most about 128 KiB in a round trip.
-  If the unread input of connections that have yet to authenticate exceeds 32 MiB on a compute, the oldest are reset.
+  If the unread input of connections that have yet to authenticate fills their share, the oldest are reset. On a compute that takes about 300 full queues.

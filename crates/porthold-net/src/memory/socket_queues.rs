@@ -20,8 +20,10 @@ const INTERVAL_FACTOR: u32 = 32;
 pub(super) const MAX_UNSAMPLED_ACCOUNTS: u64 = 64;
 /// The memory of a few short messages, such as a refusal.
 pub(crate) const MAX_SHORT_QUEUE_BYTES: usize = 8 << 10;
-/// Before authentication, a socket's bytes count this many times. A real client has sent little by then.
+/// Before authentication, a socket's bytes beyond those of the largest request count this many times.
 const UNAUTHENTICATED_WEIGHT: usize = 4;
+/// The memory of that request's packets.
+const FIRST_REQUEST_BYTES: usize = 32 << 10;
 
 /// An account, and what counts against its share's total.
 struct Sample {
@@ -71,7 +73,11 @@ fn measure_samples(samples: &mut [Sample], share: Share) -> usize {
         let SocketQueues { input_bytes, output_bytes } =
             measure_socket_queues(sample.account.get_descriptor());
         let socket_bytes = match share {
-            Share::Unauthenticated => UNAUTHENTICATED_WEIGHT * (input_bytes + output_bytes),
+            Share::Unauthenticated => {
+                let bytes = input_bytes + output_bytes;
+                bytes.min(FIRST_REQUEST_BYTES)
+                    + UNAUTHENTICATED_WEIGHT * bytes.saturating_sub(FIRST_REQUEST_BYTES)
+            }
             Share::ReadOnly => input_bytes + output_bytes,
             // A bulk load's input waits there, as flow control.
             _ => output_bytes,
