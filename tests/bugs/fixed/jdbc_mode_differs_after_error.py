@@ -28,6 +28,7 @@ CASES = {
     "foreign key at a change of mode": ["setAutoCommit(false)", INSERT_ORPHAN, "!setAutoCommit(true)", *AUTOCOMMIT],
     "foreign key at a commit": ["setAutoCommit(false)", INSERT_ORPHAN, "!commit()", "!commit()", "rollback()", *TRANSACTION],
     "rollback of no transaction": ["setAutoCommit(false)", f"!{INSERT_OR_ROLLBACK}", "rollback()", *TRANSACTION],
+    "conflict under a savepoint": ["setSavepoint()", f"!{INSERT_OR_ROLLBACK}", f"!{INSERT}", "rollback()", *TRANSACTION],
     "write after a conflict": ["setAutoCommit(false)", f"!{INSERT_OR_ROLLBACK}", f"!{INSERT}", "rollback()", *TRANSACTION],
 }
 IMMEDIATE_CASES = {

@@ -7,6 +7,7 @@ public class JdbcShell {
         switch (command) {
             case "commit()" -> connection.commit();
             case "rollback()" -> connection.rollback();
+            case "setSavepoint()" -> connection.setSavepoint();
             case "setAutoCommit(true)" -> connection.setAutoCommit(true);
             case "setAutoCommit(false)" -> connection.setAutoCommit(false);
             default -> {

@@ -27,11 +27,11 @@ pub(super) struct DriverMode {
     is_java: OnceCell<bool>,
     /// The address of the `BEGIN` with which JDBC follows each statement in autocommit mode.
     jdbc_probe: Cell<usize>,
-    /// Whether JDBC itself began the current or last transaction.
+    /// Whether JDBC itself has begun a transaction, and has not returned to autocommit mode since.
     pub has_jdbc_transaction: Cell<bool>,
-    /// Whether the last statement had the text of Python's own `BEGIN`.
-    follows_python_text: Cell<bool>,
-    /// Whether Python itself has begun a transaction, and no statement has run outside one since.
+    /// The address of the last statement, if it had the text of Python's own `BEGIN`.
+    python_begin: Cell<Option<usize>>,
+    /// Whether Python itself has ever begun a transaction.
     pub has_python_transaction: Cell<bool>,
 }
 
@@ -45,26 +45,35 @@ impl DriverMode {
         let has_python_text =
             |statement| unsafe { borrow_text((get_api().sql)(statement)) } == Some(PYTHON_BEGIN_TEXT);
         // The module finalizes its own `BEGIN` at once, and keeps an application's in its statement cache.
-        if self.follows_python_text.take() && !connection.list_statements().any(has_python_text) {
+        if let Some(address) = self.python_begin.take()
+            && !connection.list_statements().any(|it| it.addr() == address && has_python_text(it))
+        {
             self.has_python_transaction.set(true);
         }
         if !connection.is_autocommit() {
             return;
         }
         let is_java = *self.is_java.get_or_init(is_java_thread);
-        if !is_java && !*HAS_PYTHON_AUTOCOMMIT {
+        let may_be_python = *HAS_PYTHON_AUTOCOMMIT && has_python_text(statement);
+        self.python_begin.set(may_be_python.then_some(statement.addr()));
+        // SAFETY: guaranteed by the caller.
+        let control = is_java.then(|| unsafe { ControlStatement::parse_statement(statement) });
+        if !matches!(
+            control.flatten(),
+            Some(ControlStatement::Begin | ControlStatement::Savepoint(_))
+        ) {
             return;
         }
-        // SAFETY: guaranteed by the caller.
-        let is_begin = unsafe { ControlStatement::parse_statement(statement) }
-            == Some(ControlStatement::Begin);
-        self.has_python_transaction.update(|is_set| is_set && is_begin);
-        self.follows_python_text.set(*HAS_PYTHON_AUTOCOMMIT && has_python_text(statement));
-        let needs_stack = is_java && is_begin && statement.addr() != self.jdbc_probe.get();
-        let caller = needs_stack.then(JdbcMethod::find_caller).flatten();
-        if caller == Some(JdbcMethod::EnsureAutoCommit) {
-            self.jdbc_probe.set(statement.addr());
+        let is_probe = statement.addr() == self.jdbc_probe.get();
+        match if is_probe { Some(JdbcMethod::EnsureAutoCommit) } else { JdbcMethod::find_caller() }
+        {
+            Some(JdbcMethod::EnsureAutoCommit) => {
+                self.jdbc_probe.set(statement.addr());
+                self.has_jdbc_transaction.set(false);
+            }
+            Some(_) => self.has_jdbc_transaction.set(true),
+            // The application's own `BEGIN` does not change the driver's mode.
+            None => {}
         }
-        self.has_jdbc_transaction.set(caller.is_some_and(|it| it != JdbcMethod::EnsureAutoCommit));
     }
 }

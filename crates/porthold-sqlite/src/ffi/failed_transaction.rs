@@ -468,6 +468,7 @@ impl Tracer {
         };
         match (JdbcMethod::find_caller(), control) {
             (Some(JdbcMethod::SetAutoCommit), Commit) => {
+                self.transaction.driver_mode.has_jdbc_transaction.set(false);
                 self.roll_back_transaction();
                 // The driver began this transaction itself, so an error would seem to be that of the last commit.
                 if self.transaction.statement_count.get() == 1 {

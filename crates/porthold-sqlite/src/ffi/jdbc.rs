@@ -12,6 +12,7 @@ const FRAME_PREFIX: &str = "org.sqlite.SQLiteConnection.";
 /// It runs `BEGIN` and `COMMIT` after a statement in autocommit mode, and ignores an error of the first.
 const AUTOCOMMIT_FRAME: &str = "org.sqlite.core.DB.ensureAutoCommit(";
 const ENFORCE_MODE_FRAME: &str = "org.sqlite.jdbc3.JDBC3Connection.tryEnforceTransactionMode(";
+const SAVEPOINT_FRAME: &str = "org.sqlite.jdbc3.JDBC3Connection.setSavepoint(";
 /// The most references that [`format_stack_trace`] creates.
 const LOCAL_REFERENCE_COUNT: jint = 5;
 
@@ -23,6 +24,8 @@ pub(super) enum JdbcMethod {
     Commit,
     Rollback,
     SetAutoCommit,
+    /// It turns autocommit off.
+    SetSavepoint,
     EnsureAutoCommit,
     /// With `explicit_readonly`, it replaces the transaction before its first statement.
     EnforceTransactionMode,
@@ -57,6 +60,9 @@ impl JdbcMethod {
         }
         if inner_frames.contains(ENFORCE_MODE_FRAME) {
             return Some(Self::EnforceTransactionMode);
+        }
+        if inner_frames.contains(SAVEPOINT_FRAME) {
+            return Some(Self::SetSavepoint);
         }
         match frames.split_once('(')?.0 {
             "commit" => Some(Self::Commit),
