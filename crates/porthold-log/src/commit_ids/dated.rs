@@ -9,7 +9,9 @@ use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogDatedIds,
 
 use super::recorder::collect_forgotten_times;
 use crate::shared::Shared;
-use crate::storage::{EncodedEntry, Storage, read_commit_id_entries, write_commit_id_file};
+use crate::storage::{
+    Directory, EncodedEntry, Storage, read_commit_id_entries, write_commit_id_file,
+};
 
 /// A file with fewer ids is rewritten with the next interval's, which bounds the number of files.
 const MIN_FILE_ENTRIES: u64 = 64 << 10;
@@ -106,17 +108,38 @@ fn drop_oldest_files(storage: &Storage, dated_ids: &mut LogDatedIds, min_count: 
     while let Some(&oldest) = dated_ids.files.first()
         && count_entries(dated_ids) - oldest.entry_count >= min_count
     {
-        let entries = read_commit_id_entries(&storage.directory, &oldest)?;
-        let mut ages =
-            Vec::from_iter(decode_commit_id_entries(&entries).map(|entry| entry.outcome.age));
-        // In another order, the set would close gaps that later ages fill.
-        ages.sort_unstable();
-        ages.dedup();
         let mut times = IdAgeSet::from_bounds(&dated_ids.forgotten_times);
-        ages.into_iter().for_each(|age| times.insert_age(age));
+        insert_file_times(&storage.directory, &oldest, &mut times)?;
         dated_ids.forgotten_times = times.list_bounds();
         dated_ids.after_lsn = oldest.through_lsn;
         dated_ids.files.remove(0);
     }
+    Ok(())
+}
+
+/// Returns the times of all ids at or below `dated_ids.through_lsn`. It reads every file.
+pub(super) fn collect_dated_times(
+    directory: &Directory,
+    dated_ids: &LogDatedIds,
+) -> Result<IdAgeSet> {
+    let mut times = IdAgeSet::from_bounds(&dated_ids.forgotten_times);
+    for file in &dated_ids.files {
+        insert_file_times(directory, file, &mut times)?;
+    }
+    Ok(times)
+}
+
+fn insert_file_times(
+    directory: &Directory,
+    file: &LogCommitIdFile,
+    times: &mut IdAgeSet,
+) -> Result<()> {
+    let entries = read_commit_id_entries(directory, file)?;
+    let mut ages =
+        Vec::from_iter(decode_commit_id_entries(&entries).map(|entry| entry.outcome.age));
+    // In another order, the set would close gaps that later ages fill.
+    ages.sort_unstable();
+    ages.dedup();
+    ages.into_iter().for_each(|age| times.insert_age(age));
     Ok(())
 }

@@ -3,9 +3,10 @@
 //! A snapshot's files are ahead of its receiver's log until that has caught up. Up to 0.3.0, a node's
 //! own files could be too.
 
-use porthold_core::{CommitIdEntry, Lsn, Result};
+use porthold_core::{CommitIdEntry, IdAge, Lsn, Result};
 use porthold_protocol::wire::{LogCommitIdFile, LogCommitIdFileKind, LogGap, LogSnapshot};
 
+use super::dated::collect_dated_times;
 use crate::storage::{Directory, read_commit_id_entries, write_commit_id_file};
 
 /// Makes `snapshot` end at `end_lsn`. It writes new files, and changes none that a manifest names.
@@ -14,13 +15,24 @@ pub(crate) fn remove_outcomes_after(
     snapshot: &mut LogSnapshot,
     Lsn(end_lsn): Lsn,
 ) -> Result<()> {
+    let has_later_times =
+        snapshot.commit_id_files.first().is_some_and(|file| file.after_lsn > end_lsn);
     truncate_files(directory, &mut snapshot.age_files, end_lsn)?;
     truncate_files(directory, &mut snapshot.commit_id_files, end_lsn)?;
     if let Some(dated_ids) = &mut snapshot.dated_ids {
+        let covers_end = (dated_ids.after_lsn..=dated_ids.through_lsn).contains(&end_lsn);
         dated_ids.after_lsn = dated_ids.after_lsn.min(end_lsn);
         dated_ids.through_lsn = dated_ids.through_lsn.min(end_lsn);
         truncate_files(directory, &mut dated_ids.files, end_lsn)?;
         dated_ids.files.retain(|file| file.entry_count > 0);
+        if has_later_times && covers_end {
+            // A backup would expire the times of the removed ids. One empty recent file is left.
+            let times = collect_dated_times(directory, dated_ids)?;
+            let file = &mut snapshot.commit_id_files[0];
+            file.earlier_age = file.earlier_age.min(times.get_greatest().max(IdAge::LSN).0);
+            file.greatest_age = file.earlier_age;
+            snapshot.forgotten_times = times.list_bounds();
+        }
     }
     truncate_archive(directory, snapshot, end_lsn)
 }

@@ -2,18 +2,22 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use porthold_client::LogClient;
 use porthold_core::{
-    CommitId, CommitIdBatch, CommitIdEntry, Epoch, LogBatch, LogService, Lsn, Outcome, Retention,
-    encode_epoch_after_gap, encode_imported_ids, encode_retention,
+    CommitId, CommitIdBatch, CommitIdEntry, Epoch, IdAge, LogBatch, LogService, Lsn, Outcome,
+    Retention, encode_epoch_after_gap, encode_imported_ids, encode_retention,
 };
+use porthold_protocol::wire::LogSnapshot;
 use tempfile::TempDir;
 
 use super::{
-    check_reads, create_commit, list_gaps, mark_disk, open_next_writer, read_manifest,
-    restart_with_marks, restore_disks, save_disks_at, save_rebuilt_disk, write_commits,
+    check_reads, create_commit, edit_manifest, list_gaps, mark_disk, open_next_writer,
+    read_manifest, restart_with_marks, restore_disks, save_disks_at, save_rebuilt_disk,
+    write_commits,
 };
-use crate::cluster::{NODE_COUNT, TestCluster, create_deadline, wait_until};
+use crate::cluster::{NODE_COUNT, TIMEOUT, TestCluster, create_deadline, wait_until};
+use crate::commit_ids::{start_cluster, write_outcomes};
 use crate::history::{create_identity, read_commit_ids};
 use crate::recovery::assert_refuses_service;
 
@@ -64,6 +68,46 @@ async fn marked_disk_drops_the_ids_of_a_snapshot_whose_source_is_lost() {
         let entries = read_commit_ids(&cluster.connect_to_node(index), Lsn(0), end_lsn).await;
         assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry.lsn)), expected);
     }
+}
+
+#[tokio::test]
+async fn export_after_a_restore_expires_no_id_of_a_snapshot_that_was_ahead() {
+    let (mut cluster, log, mut history) = start_cluster(|_| {}).await;
+    let kept_ages = [IdAge(900), IdAge(500), IdAge::LSN, IdAge::UNDATED];
+    kept_ages.into_iter().for_each(|age| history.add_outcome(age, None));
+    history.commit_batch().await;
+    let end_lsn = history.get_end_lsn();
+    let early = save_disks_at(&mut cluster, end_lsn).await;
+    cluster.start_all().await;
+    write_outcomes(&mut history, 100_000).await;
+    let is_ahead = || {
+        let snapshot = read_manifest(&cluster, 0).snapshot.unwrap_or_default();
+        snapshot.commit_id_files.first().is_some_and(|file| file.after_lsn > end_lsn.0)
+    };
+    wait_until("the recent id files start above end_lsn", is_ahead).await;
+    drop((log, history));
+    cluster.stop_all().await;
+    let snapshot = LogSnapshot { checkpoint: None, ..read_manifest(&cluster, 0).snapshot.unwrap() };
+    let id_files = Vec::from_iter(
+        cluster.list_files(0, "ids").into_iter().map(|path| (std::fs::read(&path).unwrap(), path)),
+    );
+    for (index, disk) in early.iter().enumerate() {
+        cluster.restore_disk(index, disk);
+        for (bytes, path) in &id_files {
+            let path = cluster.locate_directory(index).join(path.file_name().unwrap());
+            std::fs::write(path, bytes).unwrap();
+        }
+        edit_manifest(&cluster, index, |manifest| manifest.snapshot = Some(snapshot.clone()));
+    }
+    restart_with_marks(&mut cluster, 1 << 40).await;
+
+    let (_, backup_lsn) = write_commits(&cluster, 1).await[0];
+    let log = cluster.connect("reader");
+    let batches: Vec<_> = log.export_commit_ids(backup_lsn, TIMEOUT).try_collect().await.unwrap();
+    for batch in &batches {
+        assert_eq!(batch.forgotten_age, IdAge(900));
+    }
+    assert_eq!(batches[0].forgotten_times.list_bounds(), [500, 500, 900, 900]);
 }
 
 /// Imports 100 ids and 80 records of pages as `porthold import` does. Returns the ids and the LSN of
