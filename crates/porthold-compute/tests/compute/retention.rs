@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use porthold_compute::{MAX_PIN_COUNT, Position};
-use porthold_core::{Error, Lsn};
+use bytes::Bytes;
+use porthold_compute::{MAX_PIN_COUNT, Operation, Position};
+use porthold_core::{Error, Lsn, PAGE_SIZE, PageId};
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -165,6 +166,36 @@ async fn full_append_queue_does_not_stop_the_horizon_or_pin_changes() {
         () = fill_queue => {}
         () = check_retention => {}
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pin_expires_on_time_after_one_large_commit() {
+    check_pin_expiry(1).await;
+}
+
+/// A known issue: see `journal/bugs/compute/bulk-load-stops-horizon.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the expired pin remains")]
+async fn pin_expires_on_time_during_a_bulk_load() {
+    check_pin_expiry(40).await;
+}
+
+/// Lets a pin expire behind `commit_count` commits of 1 MiB, each of which takes the log 100 ms.
+async fn check_pin_expiry(commit_count: u64) {
+    let primary = Cluster::new().start_primary().await;
+    primary.pin(Lsn(0), Duration::from_millis(500), create_deadline()).await.unwrap();
+    primary.log.gates().append.requests.set_delay(Duration::from_millis(100));
+    let bytes = Bytes::from(vec![1; PAGE_SIZE]);
+    let create_page =
+        |page| Operation::Write { page: PageId(page), offset: 0, bytes: bytes.clone() };
+    let writes = Vec::from_iter((0..(1 << 20) / PAGE_SIZE as u64).map(create_page));
+    let mut commits = Vec::new();
+    for index in 0..commit_count {
+        commits.push(primary.submit_commit(&index.to_string(), &writes).await);
+    }
+    sleep_seconds(2).await;
+    let pins = primary.list_pins(create_deadline()).await.unwrap();
+    assert!(pins.is_empty(), "the expired pin remains behind commit_count={commit_count}");
 }
 
 #[tokio::test(start_paused = true)]
