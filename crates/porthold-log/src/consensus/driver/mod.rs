@@ -39,6 +39,9 @@ const MAX_MESSAGES_IN_FLIGHT: usize = 64;
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a peer's report of its disk space counts.
 const DISK_REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// How long after its disk became low a full leader waits for its peers' reports, which lag by a
+/// maintenance interval and a heartbeat if all disks fill at once.
+const DISK_REPORT_DELAY: Duration = Duration::from_millis(500);
 const MAX_QUEUED_CONTROL_EVENTS: usize = 1024;
 const MAX_QUEUED_BULK_EVENTS: usize = 16;
 
@@ -75,6 +78,8 @@ struct Driver<'a> {
     pending_writes: VecDeque<PendingWrite>,
     unwritten_bytes: u64,
     disk_backlog: DiskBacklog,
+    /// When this node's disk became low.
+    disk_low_at: Option<Instant>,
     /// The term and the vote that were last submitted to the disk.
     saved_vote: (u64, u64),
     candidacy: Candidacy,
@@ -141,6 +146,7 @@ pub(crate) async fn run_driver(
         pending_writes: VecDeque::new(),
         unwritten_bytes: 0,
         disk_backlog: DiskBacklog::default(),
+        disk_low_at: None,
         snapshot: None,
         leader: None,
         restore_gap,
@@ -208,15 +214,34 @@ impl Driver<'_> {
         let uncommitted_bytes =
             table.count_payload_bytes(table.get_committed().index + 1..table.get_last_index() + 1);
         let max_bytes = self.shared.options.max_backlog_bytes;
-        self.unwritten_bytes < max_bytes && (self.leader.is_none() || uncommitted_bytes < max_bytes)
+        self.unwritten_bytes < max_bytes
+            && (self.leader.is_none()
+                || (uncommitted_bytes < max_bytes
+                    && (!self.shared.lacks_space() || self.lacks_disk_space())))
     }
 
     fn can_lead(&self) -> bool {
         let oldest_write = self.pending_writes.front();
         let stall_timeout = self.shared.options.disk_stall_timeout;
         self.shared.accepts_entries()
-            && !self.resignation.is_abstaining(self.tick_count / self.raft.raft.election_timeout())
+            && !self.is_abstaining()
             && oldest_write.is_none_or(|write| write.submitted_at.elapsed() < stall_timeout)
+    }
+
+    fn is_abstaining(&self) -> bool {
+        self.resignation.is_abstaining(self.tick_count / self.raft.raft.election_timeout())
+    }
+
+    /// Returns whether this leader stays although its disk is full. A successor needs a majority with
+    /// space to save votes and its first entry, so without one a resignation would only stop reads.
+    fn must_lead_without_space(&self) -> bool {
+        let is_report_pending =
+            self.disk_low_at.is_none_or(|instant| instant.elapsed() < DISK_REPORT_DELAY);
+        self.leader.is_some()
+            && self.shared.lacks_space()
+            && !self.shared.is_ingest_stopped.load(Ordering::Relaxed)
+            && !self.is_abstaining()
+            && (is_report_pending || self.lacks_disk_space())
     }
 
     /// Returns whether a disk is low, and the reachable nodes with room are no majority.
@@ -305,6 +330,8 @@ impl Driver<'_> {
         self.tick_count += 1;
         self.check_links();
         self.check_disk_backlog();
+        let disk_low_at = self.disk_low_at.unwrap_or_else(Instant::now);
+        self.disk_low_at = self.shared.is_short_of_space().then_some(disk_low_at);
         // The library panics in a campaign if its applied index is below the log's start.
         let can_campaign = self.find_unapplied_snapshot().is_none();
         if !can_campaign {
@@ -318,7 +345,7 @@ impl Driver<'_> {
         self.repeat_vote_requests();
         self.shared.applied_index.store(self.raft.raft.raft_log.applied, Ordering::Relaxed);
         let (term, state) = (self.raft.raft.term, self.raft.raft.state);
-        if state != StateRole::Follower && !self.can_lead() {
+        if state != StateRole::Follower && !self.can_lead() && !self.must_lead_without_space() {
             self.raft.raft.become_follower(term, INVALID_ID);
         } else if self.shared.id == 1
             && can_campaign
