@@ -11,7 +11,6 @@ use porthold_protocol::resp::{MAX_SMALL_REQUEST_BYTES, RequestParser};
 
 use crate::limits::Limits;
 use crate::queue_delay::{Backlog, RoundTimer};
-use crate::read_backlog::{ReadBacklog, ReadBacklogClock};
 use crate::session::{Admission, BUFFERS_EXHAUSTED, Scratch, Session, SessionState};
 use crate::socket::Socket;
 
@@ -137,7 +136,6 @@ pub(crate) struct Connection<'a> {
     /// Whether the last turn left no command, so that the next input has waited behind none.
     was_idle: bool,
     backlog: Option<Backlog>,
-    read_backlog: Option<ReadBacklog>,
     progress_bytes: usize,
     stalled_duration: Duration,
     /// What the connection's account has beyond [`IDLE_CONNECTION_BYTES`]. `None` before the first turn.
@@ -171,7 +169,6 @@ impl<'a> Connection<'a> {
             has_input_ended: false,
             was_idle: true,
             backlog: None,
-            read_backlog: None,
             progress_bytes: 0,
             stalled_duration: Duration::ZERO,
             charged_bytes: None,
@@ -338,7 +335,6 @@ impl<'a> Connection<'a> {
     pub(crate) fn execute_turn(
         &mut self,
         round_timer: &mut RoundTimer,
-        backlog_clock: &mut ReadBacklogClock,
         now: Instant,
         scratch: &mut Scratch,
     ) {
@@ -352,7 +348,6 @@ impl<'a> Connection<'a> {
             self.start_closing();
         }
         self.record_arrival(round_timer, now);
-        self.session.min_query_timeouts = backlog_clock.start_turn(self.read_backlog, now);
 
         // Commands are polled even if the client does not read: others may be waiting for them.
         self.session.poll_replies(&mut Context::from_waker(&self.waker), &mut scratch.output);
@@ -363,23 +358,10 @@ impl<'a> Connection<'a> {
         self.turn.has_progressed = has_executed || has_finished || !scratch.output.is_empty();
     }
 
-    /// Records that the turn that began at `start` ended at `now`.
+    /// Records that the turn ended at `now`.
     #[inline]
-    pub(crate) fn record_latencies(
-        &mut self,
-        backlog_clock: &mut ReadBacklogClock,
-        start: Instant,
-        now: Instant,
-    ) {
+    pub(crate) fn record_latencies(&mut self, now: Instant) {
         self.session.record_immediate_reads(now);
-        // A wait for a client that does not read its replies is no backlog.
-        let has_backlog = self.session.is_reading()
-            && self.unsent.is_empty()
-            && (self.may_have_request
-                || self.socket.is_readable()
-                || (self.read_backlog.is_some() && self.socket.has_refilled()));
-        self.read_backlog =
-            has_backlog.then(|| backlog_clock.record_turn(self.read_backlog, now - start));
     }
 
     /// Sends the turn's `output` after its first `sent_length` bytes, and returns whether the

@@ -24,7 +24,6 @@ use crate::connection::{Connection, RECEIVE_BYTES, TURN_OUTPUT_BYTES};
 use crate::metrics::Counter;
 use crate::packing::Packer;
 use crate::port::{LoopState, PortState};
-use crate::read_backlog::ReadBacklogClock;
 use crate::ring::{Operation, RING_ENTRIES, Ring};
 use crate::rounds::Rounds;
 use crate::session::{Scratch, Session, SessionState};
@@ -135,7 +134,6 @@ struct EventLoop<'a> {
     batched_output: Vec<u8>,
     batched_input: Vec<u8>,
     ring: Ring,
-    backlog_clock: ReadBacklogClock,
     events: Events,
     receive_buffer: Vec<u8>,
     scratch: Scratch,
@@ -175,7 +173,6 @@ pub(crate) async fn run_event_loop(
         batched_output: Vec::new(),
         batched_input: vec![0; RING_ENTRIES * MAX_BATCHED_INPUT_BYTES],
         ring: Ring::new(port.limits.allows_io_uring),
-        backlog_clock: ReadBacklogClock::default(),
         events: Events::with_capacity(EVENTS_PER_POLL),
         receive_buffer: vec![0; RECEIVE_BYTES],
         scratch: Scratch::default(),
@@ -235,7 +232,6 @@ pub(crate) async fn run_event_loop(
                 Ordering::Relaxed,
             );
             event_loop.transfer = plan_transfer(state, &port.loops);
-            event_loop.exchange_backlog_waits();
             packer.handle_interval(Instant::now());
             event_loop.close_abandoned_connections(Instant::now());
             event_loop.retry_blocked_input();
@@ -354,9 +350,9 @@ impl<'a> EventLoop<'a> {
             let turns = &mut self.rounds.get_round(is_untrusted).turns;
             let Some((_, key)) = turns.pop_front_if(|_| now < end) else { break };
             self.execute_turn(is_untrusted, key, now);
-            let start = std::mem::replace(&mut now, Instant::now());
+            now = Instant::now();
             if let Some(connection) = self.connections.get_mut(key) {
-                connection.record_latencies(&mut self.backlog_clock, start, now);
+                connection.record_latencies(now);
             }
         }
         self.finish_turns();
@@ -387,7 +383,7 @@ impl<'a> EventLoop<'a> {
         let keeps_capacity = self.can_keep_capacity();
         let Some(connection) = self.connections.get_mut(key) else { return };
         let timer = &mut self.rounds.get_round(is_untrusted).timer;
-        connection.execute_turn(timer, &mut self.backlog_clock, now, &mut self.scratch);
+        connection.execute_turn(timer, now, &mut self.scratch);
         if self.scratch.tagged_request_count >= MIN_SPIN_REQUESTS
             && let Some(spin_end) = &mut self.spin_end
         {
@@ -472,13 +468,6 @@ impl<'a> EventLoop<'a> {
         // This leads to the first check for an eviction.
         waker.wake_by_ref();
         self.connections.insert(Connection::new(socket, session, &self.port.limits, waker));
-    }
-
-    fn exchange_backlog_waits(&mut self) {
-        let wait = std::mem::take(&mut self.backlog_clock.longest_wait);
-        self.state.backlog_wait_ms.store(wait.as_millis() as u64, Ordering::Relaxed);
-        let waits_ms = self.port.loops.iter().map(|it| it.backlog_wait_ms.load(Ordering::Relaxed));
-        self.backlog_clock.port_wait = Duration::from_millis(waits_ms.max().unwrap_or(0));
     }
 
     fn can_keep_capacity(&self) -> bool {

@@ -41,7 +41,6 @@ mod port;
 mod prewarm;
 mod queue_delay;
 mod read;
-mod read_backlog;
 mod relay_network;
 mod ring;
 mod rounds;

@@ -2,7 +2,7 @@
 
 use std::io::{self};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use porthold_compute::Compute;
@@ -41,8 +41,6 @@ pub(crate) struct LoopState {
     pub(crate) connection_count: AtomicUsize,
     /// The recent load of the loop's thread.
     pub(crate) load_percent: AtomicUsize,
-    /// The longest wait of its backlogs of untagged reads in the last interval.
-    pub(crate) backlog_wait_ms: AtomicU64,
     /// Whether the loop runs on the first worker instead of its own. Only the loop changes it.
     pub(crate) is_packed: AtomicBool,
 }

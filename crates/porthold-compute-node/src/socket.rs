@@ -106,13 +106,6 @@ impl Socket {
         self.tcp.is_readable || self.tls.as_ref().is_some_and(|tls| tls.has_read_result())
     }
 
-    /// Returns whether much input has arrived since the last read, which had then only emptied the receive
-    /// window of a sender with a backlog. It is a system call.
-    pub(crate) fn has_refilled(&self) -> bool {
-        let mut buffer = [0; 8 << 10];
-        self.tcp.stream.peek(&mut buffer).is_ok_and(|length| length == buffer.len())
-    }
-
     /// Returns whether everything that [`send`](Self::send) accepted has reached the kernel.
     pub(crate) fn is_flushed(&self) -> bool {
         self.tls.as_ref().is_none_or(|tls| tls.is_flushed())

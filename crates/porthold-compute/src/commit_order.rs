@@ -156,13 +156,6 @@ impl Compute {
         })
     }
 
-    /// Returns whether the thread that evaluates commits has time for one that is due at `deadline`. If not,
-    /// the commit would be refused. A server that refuses it first spares that thread the lookup of its id.
-    #[inline]
-    pub fn can_sequence(&self, deadline: Deadline) -> bool {
-        self.shared.can_sequence(deadline)
-    }
-
     /// Returns whether the log's queue is short enough for `deadline`. If so, the next
     /// [`Self::commit_after`] with `order` is not refused for that wait. If not, a pipeline can wait
     /// for its earlier commits.

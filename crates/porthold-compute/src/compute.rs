@@ -228,7 +228,6 @@ pub(crate) fn create_shared(
         is_stop_requested: Default::default(),
         divergence,
         log_wait: Default::default(),
-        sequencer_wait_ms: Default::default(),
         id_search_lsn: Default::default(),
         forgotten_ids: Default::default(),
         is_primary: Default::default(),

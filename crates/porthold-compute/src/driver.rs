@@ -29,8 +29,8 @@ const IDLE_WAKEUP_COMMITS: usize = 64;
 /// How long commits wait for that acknowledgement. A stalled log must not delay refusals.
 const IDLE_WAKEUP_DELAY: Duration = Duration::from_millis(10);
 /// The operations that the driver evaluates before it yields, unless one commit has more. The log
-/// writer and a part of the client port share its thread, and an append needs several of the writer's turns.
-const OPERATIONS_PER_YIELD: usize = 1 << 12;
+/// writer and a part of the client port share its thread.
+const OPERATIONS_PER_YIELD: usize = 1 << 16;
 
 /// Stops the compute when the driver is aborted, panics or ends after `Diverged`.
 pub(crate) struct StopGuard(pub Arc<Shared>);

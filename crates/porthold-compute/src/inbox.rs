@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use crate::sequencer::{Decision, OVERLOADED, PreparedCommit};
-use crate::sequencer_delay::SequencerDelay;
 use crate::waiting_commits::{Ticket, WaitingCommits};
 
 /// The memory of the queued commits at which new ones are refused.
@@ -65,7 +64,6 @@ pub(crate) struct Inbox {
     /// The memory of those commits.
     memory_bytes: usize,
     ticket_count: u64,
-    pub delay: SequencerDelay,
     /// They precede `left_commits`.
     pub waiting: WaitingCommits,
 }
@@ -114,7 +112,6 @@ impl Inbox {
         commit.ticket = ticket;
         self.commit_count += 1;
         self.operation_count += commit.transaction.operations.len();
-        self.delay.record_arrival(commit.transaction.operations.len());
         self.memory_bytes += commit.estimate_memory_bytes();
         self.requests.push(Request::Commit(commit, sender));
         (ticket, self.commit_count == self.wakeup_count)
@@ -156,7 +153,6 @@ impl Inbox {
     ) -> Vec<Request> {
         if self.operation_count <= max_operation_count && self.left_commits.is_empty() {
             (self.commit_count, self.operation_count, self.memory_bytes) = (0, 0, 0);
-            self.delay.record_round(0);
             return std::mem::replace(&mut self.requests, buffer);
         }
         for request in self.requests.drain(..) {
@@ -175,7 +171,6 @@ impl Inbox {
             buffer.push(Request::Commit(commit, sender));
         }
         self.operation_count -= taken_count;
-        self.delay.record_round(self.operation_count);
         buffer
     }
 }

@@ -53,7 +53,6 @@ mod queue_delay;
 mod replay;
 mod scheduling;
 mod sequencer;
-mod sequencer_delay;
 mod shared;
 mod snapshot;
 mod transaction;

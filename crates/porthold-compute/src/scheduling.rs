@@ -28,7 +28,7 @@ impl Sequencer {
             }
         }
         let buffer = std::mem::take(&mut self.request_buffer);
-        let mut requests = shared.take_requests(buffer, max_operation_count);
+        let mut requests = lock_spinning(&shared.inbox).take_requests(buffer, max_operation_count);
         for request in &requests {
             if let Request::Commit(commit, _) = request {
                 commit.transaction.lookup_ids.iter().for_each(|&id| self.ids.prefetch_entry(id));

@@ -24,7 +24,6 @@ use crate::log_monitor::LogMonitor;
 use crate::metrics::{Counters, Timings};
 use crate::queue_delay::LogWait;
 use crate::sequencer::{PreparedCommit, Sequencer};
-use crate::sequencer_delay::can_wait;
 use crate::uptime::UptimeClock;
 use crate::waiting_commits::Ticket;
 
@@ -75,8 +74,6 @@ pub(crate) struct Shared {
     pub forgotten_ids: CachePadded<ForgottenIds>,
     /// Mirrors [`Sequencer::estimate_log_wait`].
     pub log_wait: CachePadded<AtomicCell<LogWait>>,
-    /// Mirrors the estimate of [`Inbox::delay`].
-    pub sequencer_wait_ms: CachePadded<AtomicU64>,
     /// Whether the waiting commits wait for the write lock, and not for the log.
     pub is_lock_busy: AtomicBool,
     pub inbox: CachePadded<Mutex<Inbox>>,
@@ -145,32 +142,9 @@ impl Shared {
         }
     }
 
-    /// Returns whether the sequencer and the log are expected to take a new commit well before `deadline`.
+    /// Returns whether the log is expected to take a new commit well before `deadline`.
     pub fn can_admit(&self, deadline: Instant) -> bool {
-        self.can_sequence(deadline) && self.log_wait.load().can_meet_from_inbox(deadline)
-    }
-
-    /// The same for the sequencer alone.
-    #[inline]
-    pub fn can_sequence(&self, deadline: Instant) -> bool {
-        can_wait(Duration::from_millis(self.sequencer_wait_ms.load(Ordering::Relaxed)), deadline)
-    }
-
-    /// Takes requests from the inbox, as [`Inbox::take_requests`] does.
-    pub fn take_requests(&self, buffer: Vec<Request>, max_operation_count: usize) -> Vec<Request> {
-        let mut inbox = lock_spinning(&self.inbox);
-        let requests = inbox.take_requests(buffer, max_operation_count);
-        self.mirror_sequencer_wait(&inbox);
-        requests
-    }
-
-    #[inline]
-    fn mirror_sequencer_wait(&self, inbox: &Inbox) {
-        // Every commit reads this, and it changes only while the sequencer is saturated.
-        let wait_ms = inbox.delay.estimate_wait().as_millis() as u64;
-        if self.sequencer_wait_ms.load(Ordering::Relaxed) != wait_ms {
-            self.sequencer_wait_ms.store(wait_ms, Ordering::Relaxed);
-        }
+        self.log_wait.load().can_meet_from_inbox(deadline)
     }
 
     /// Locks the sequencer, if there is one, and executes the requests in the inbox. Only the
@@ -264,7 +238,6 @@ impl Shared {
         inbox.check_capacity()?;
         commit.pages = std::mem::take(pages);
         let (ticket, must_wake) = inbox.push_commit(open_epoch, commit, sender);
-        self.mirror_sequencer_wait(&inbox);
         drop(inbox);
         if must_wake {
             self.driver_wakeup.notify_one();
@@ -286,7 +259,6 @@ impl Shared {
         let mut guard = self.sequencer.lock();
         self.is_primary.store(false, Ordering::Release);
         let inbox = std::mem::take(&mut *lock_spinning(&self.inbox));
-        self.sequencer_wait_ms.store(0, Ordering::Relaxed);
         let sequencer = guard.take();
         drop(guard);
         inbox.refuse_commits();

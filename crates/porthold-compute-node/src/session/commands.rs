@@ -20,6 +20,7 @@ use crate::limits::MAX_OPERATIONS;
 use crate::local_readers::ForwardedCommand;
 use crate::metrics::{Counter, RequestKind};
 use crate::port::PortState;
+use crate::queue_delay::QUERY_DELAY_FACTOR;
 use crate::read::{ReadData, ReadProgress, ReadRequest};
 use crate::slow_log::SlowLogCommand;
 
@@ -42,7 +43,7 @@ impl<'a> Session<'a> {
         parse_request(request)?;
         // An `AT` read usually continues a query, whose earlier steps a refusal would waste.
         if !matches!(request.position, Position::At(_)) {
-            self.admit_query(request.timeout, is_pipelined)?;
+            self.admit_new_work(request.timeout, QUERY_DELAY_FACTOR)?;
         }
         let reply_bytes = request.estimate_reply_bytes();
         if !self.reserve_for_command(reply_bytes, output)? {

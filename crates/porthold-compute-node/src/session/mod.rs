@@ -48,9 +48,8 @@ use crate::handshake::Handshake;
 use crate::limits::{MAX_RUNNING_BYTES, MAX_RUNNING_COMMANDS};
 use crate::metrics::{Counter, LoopMetrics};
 use crate::port::PortState;
-use crate::queue_delay::{Arrival, COMMIT_DELAY_FACTOR, QUERY_DELAY_FACTOR};
+use crate::queue_delay::{Arrival, COMMIT_DELAY_FACTOR};
 use crate::read::{ReadData, ReadRequest};
-use crate::read_backlog::MinQueryTimeouts;
 
 /// The refusal of a command that a budget has no room for.
 pub(crate) const BUFFERS_EXHAUSTED: Error = Error::Overloaded { retry_after_ms: 100 };
@@ -182,7 +181,6 @@ pub(crate) struct Session<'a> {
     is_commit: bool,
     /// Of this turn's untagged requests, and of its tagged ones.
     arrivals: [Arrival; 2],
-    pub(crate) min_query_timeouts: MinQueryTimeouts,
     /// Set while input waits behind untagged commits.
     pub(crate) commit_backlog: Option<Box<CommitBacklog>>,
     /// Whether commits have waited at the limit of running ones since the input was last drained.
@@ -212,7 +210,6 @@ impl<'a> Session<'a> {
             tag: None,
             is_commit: false,
             arrivals: [Arrival { time: Instant::now(), delay_seconds: 0.0 }; 2],
-            min_query_timeouts: MinQueryTimeouts::default(),
             commit_backlog: None,
             is_deep_pipeline: false,
             confirmation: None,
@@ -277,11 +274,6 @@ impl<'a> Session<'a> {
         self.running_class == Class::Read && !self.ordered.is_empty()
     }
 
-    /// Returns whether the last command that started was an untagged read.
-    pub(crate) fn is_reading(&self) -> bool {
-        self.running_class == Class::Read
-    }
-
     /// Returns whether the last command that started had a tag.
     pub(crate) fn is_tagged(&self) -> bool {
         self.running_class == Class::Tagged
@@ -330,30 +322,14 @@ impl<'a> Session<'a> {
     fn admit_new_work(&self, timeout: Duration, delay_factor: f32) -> Result<()> {
         let arrival = &self.arrivals[usize::from(self.tag.is_some())];
         if timeout.max(MIN_SHED_TIMEOUT).as_secs_f32() < delay_factor * arrival.delay_seconds {
-            return Err(self.shed_command());
+            self.counters.increment(Counter::ShedCommands);
+            return Err(WORKER_OVERLOADED);
         }
         Ok(())
     }
 
-    /// Refuses a query's first step as [`Self::admit_new_work`] does, or for backlogs of untagged reads.
-    #[inline]
-    fn admit_query(&self, timeout: Duration, is_pipelined: bool) -> Result<()> {
-        if self.tag.is_none()
-            && !self.min_query_timeouts.admit_query(timeout.max(MIN_SHED_TIMEOUT), is_pipelined)
-        {
-            return Err(self.shed_command());
-        }
-        self.admit_new_work(timeout, QUERY_DELAY_FACTOR)
-    }
-
-    fn shed_command(&self) -> Error {
-        self.counters.increment(Counter::ShedCommands);
-        WORKER_OVERLOADED
-    }
-
     /// Returns the deadline of a commit with `header`, or refuses it. It is refused as by
-    /// [`Self::admit_new_work`], if the sequencer has no time for it, or if it has spent half of its timeout
-    /// in its connection's backlog.
+    /// [`Self::admit_new_work`], or if it has spent half of its timeout in its connection's backlog.
     fn admit_commit(
         &mut self,
         request_bytes: usize,
@@ -363,17 +339,12 @@ impl<'a> Session<'a> {
         let timeout = header.timeout;
         let duration = timeout.unwrap_or(DEFAULT_TIMEOUT);
         self.admit_new_work(duration, COMMIT_DELAY_FACTOR)?;
-        // A bulk load without a `TIMEOUT` waits for its earlier commits instead.
-        if (timeout.is_some() || !self.is_deep_pipeline)
-            && !self.port.compute.can_sequence(self.get_arrival_time() + duration)
-        {
-            return Err(self.shed_command());
-        }
         let Some(backlog) = self.commit_backlog.as_mut().filter(|_| self.tag.is_none()) else {
             return Ok(self.get_arrival_time() + duration);
         };
         let Some(start) = backlog.admit_commit(request_bytes, timeout, Instant::now()) else {
-            return Err(self.shed_command());
+            self.counters.increment(Counter::ShedCommands);
+            return Err(WORKER_OVERLOADED);
         };
         Ok(Deadline::from(start) + duration)
     }

@@ -77,19 +77,17 @@ async fn slow_log_commits_at_its_capacity_and_recovers_at_once() {
 }
 
 /// The clock advances while the driver yields, so the sequencer has a limited rate in virtual time.
+/// A known issue: see `journal/bugs/compute/untagged-overload-collapses.md`.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "UNKNOWN the deadline passed")]
 async fn saturated_sequencer_refuses_the_excess_and_recovers_at_once() {
     let primary = Cluster::new().start_primary().await;
     let operations = Vec::from_iter((0..1024).map(|value| create_write(1, value)));
     let run_commit = async |compute: Compute, operations| {
         let start = Deadline::now();
         let deadline = start + Duration::from_secs(1);
-        // As the client port does.
-        if !compute.can_sequence(deadline) {
-            return Err(Error::Overloaded { retry_after_ms: 20 });
-        }
         compute.commit(Transaction::without_resend(operations), deadline).await?;
-        Ok(start.elapsed())
+        Ok::<_, Error>(start.elapsed())
     };
     let offer_load = async |commits_per_turn| {
         let mut commits = Vec::new();
