@@ -104,6 +104,13 @@ impl FramePool {
         self.frame_limit = self.frame_limit.min(start);
         self.allocated_count = self.allocated_count.min(start);
         self.backed_count = self.backed_count.min(start);
+        // A later growth must not link inherited frames whose images are released.
+        if let Some(marker) = &mut self.saved_marker {
+            marker.frame_count = marker.frame_count.min(start);
+        }
+        if let Some(stale) = &mut self.stale_generation {
+            stale.inherited_count = stale.inherited_count.min(start);
+        }
         self.free.truncate(start);
         self.retired.retain(|frame| frame.0 < start);
         self.remove_pages(allocated_frames);
