@@ -32,8 +32,6 @@ use crate::ports::Reservations;
 use crate::supervisor_client::{Operation, Process, ProcessList, Request, get_socket_path};
 use crate::{Error, Result};
 
-/// How long a node has between `SIGTERM` and `SIGKILL`.
-const GRACE_PERIOD: Duration = Duration::from_secs(3);
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(60);
 const CHILD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -280,9 +278,10 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Sends `signal`, then `SIGKILL` after the grace period, and returns once the nodes are reaped.
+    /// Sends `signal`, then `SIGKILL` after the shutdown timeout, and returns once the nodes are reaped.
     fn stop_nodes(&mut self, nodes: &[NodeConfig], signal: Signal) {
-        for (signal, timeout) in [(signal, GRACE_PERIOD), (Signal::KILL, SIGNAL_TIMEOUT)] {
+        let shutdown_timeout = self.config.settings.compute_shutdown_timeout();
+        for (signal, timeout) in [(signal, shutdown_timeout), (Signal::KILL, SIGNAL_TIMEOUT)] {
             self.signal_nodes(nodes, signal);
             self.signal_nodes(nodes, Signal::CONT);
             self.wait_for_nodes(nodes, timeout, |_| false);
