@@ -59,3 +59,15 @@ A new attempt must also pass the scripts of the three regressions.
 
 - **Commits:** Keep deep pipelines with long timeouts out of the inbox once its wait exceeds about 25 ms, or let short timeouts overtake them. Refuse at a sixteenth only what would be late.
 - **Queries:** Bound a backlog's wait by a measured age, such as the time to consume the bytes that were queued at a sample. Apply no other worker's wait to a connection without a backlog.
+
+## Throughput
+
+A tester measured a third less saturated commit throughput with the attempt, but compared a build without LTO against one with it. These are the median times for
+128,000 commits of 50 operations on 8 connections, in alternating runs on a busy machine.
+
+| Build | Runs | Seconds |
+|---|---|---|
+| Before the attempt and the single queue of commits, with LTO | 13 | 2.67 |
+| The attempt undone, with LTO | 13 | 2.72 |
+| The same without LTO | 5 | 3.79 |
+| That, and the driver yields after 4,096 operations | 5 | 3.76 |
