@@ -35,13 +35,18 @@ const IDLE_CONNECTION_BYTES: usize = 8 << 10;
 /// The capacity that an empty buffer may keep on a loop with many connections. Charges change in these
 /// steps, so that small requests never touch the port's ledger.
 const MIN_BUFFER_BYTES: usize = 4 << 10;
+/// Above this, a queue of replies has at most a quarter of spare capacity. Admission counts only their
+/// length, so a charge for more would evict clients whose reads were admitted.
+const LARGE_OUTPUT_BYTES: usize = 128 << 10;
 
 /// A first-in, first-out buffer whose capacity follows its length. That is a power of two, since an
-/// allocator keeps partly used pages for each size.
+/// allocator keeps partly used pages for each size. Large output has four sizes for each power.
 #[derive(Debug, Default)]
 struct ByteQueue {
     bytes: Vec<u8>,
     start: usize,
+    /// Whether [`LARGE_OUTPUT_BYTES`] applies.
+    is_output: bool,
 }
 
 impl ByteQueue {
@@ -53,11 +58,19 @@ impl ByteQueue {
         self.bytes.is_empty()
     }
 
+    fn compute_capacity(&self, length: usize) -> usize {
+        if self.is_output && length > LARGE_OUTPUT_BYTES {
+            length.next_multiple_of(length.next_power_of_two() / 8)
+        } else {
+            length.next_power_of_two()
+        }
+    }
+
     #[inline]
     fn append_bytes(&mut self, bytes: &[u8]) {
         let length = self.bytes.len();
         if length + bytes.len() > self.bytes.capacity() {
-            self.bytes.reserve_exact((length + bytes.len()).next_power_of_two() - length);
+            self.bytes.reserve_exact(self.compute_capacity(length + bytes.len()) - length);
         }
         self.bytes.extend_from_slice(bytes);
     }
@@ -65,7 +78,7 @@ impl ByteQueue {
     /// Returns the capacity that is unused after `added_bytes` are appended.
     fn measure_spare_capacity(&self, added_bytes: usize) -> usize {
         let length = self.bytes.len() + added_bytes;
-        self.bytes.capacity().max(length.next_power_of_two()) - length
+        self.bytes.capacity().max(self.compute_capacity(length)) - length
     }
 
     #[inline]
@@ -73,7 +86,12 @@ impl ByteQueue {
         self.start += length;
         // Moving no more than was consumed keeps the total cost linear.
         if self.start > 0 && 2 * self.start >= self.bytes.len() {
-            self.bytes.drain(..self.start);
+            if self.is_output && self.bytes.capacity() > LARGE_OUTPUT_BYTES {
+                let old_bytes = std::mem::take(&mut self.bytes);
+                self.append_bytes(&old_bytes[self.start..]);
+            } else {
+                self.bytes.drain(..self.start);
+            }
             self.start = 0;
             self.free_spare_capacity(RECEIVE_BYTES);
         }
@@ -163,7 +181,7 @@ impl<'a> Connection<'a> {
             receive_count: 0,
             parser: RequestParser::default(),
             input: ByteQueue::default(),
-            unsent: ByteQueue::default(),
+            unsent: ByteQueue { is_output: true, ..ByteQueue::default() },
             phase: Phase::Open,
             may_have_request: false,
             has_input_ended: false,
@@ -625,5 +643,24 @@ impl<'a> Connection<'a> {
             result.map_err(io::Error::other)?;
         }
         Ok(bytes > 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_output_keeps_its_order_with_little_spare_capacity() {
+        let reply: Vec<u8> = (0..9_000_000_u32).map(|index| (index % 251) as u8).collect();
+        let mut queue = ByteQueue { is_output: true, ..ByteQueue::default() };
+        reply.chunks(2_100_000).for_each(|chunk| queue.append_bytes(chunk));
+        for chunk in reply.chunks(50_000) {
+            let max_spare_bytes = LARGE_OUTPUT_BYTES.max(queue.bytes.len() / 4);
+            assert!(queue.measure_spare_capacity(0) <= max_spare_bytes);
+            assert!(queue.as_slice().starts_with(chunk));
+            queue.consume(chunk.len());
+        }
+        assert_eq!(queue.bytes.capacity(), 0);
     }
 }
