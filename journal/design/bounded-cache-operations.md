@@ -74,3 +74,22 @@ overlapped the linking. Batches of holds between yields did not clearly change t
 whether that is the whole cause needs a quiet machine, and a cold control on the primary.
 
 A primary with 2 GiB peaked at 2,529 MiB of the rule's 2,632, after 5 million commits at 2,000 queries/s.
+
+### On a quiet machine
+
+`large_cache_operations.py` ran at 06f46ae0 with its defaults (48 GB, 30,000 commits/s and 40,000 queries/s), on an otherwise idle
+32-vCPU AMD EPYC machine with the log on a disk. That is **one run each**, with a mean of 0.1 cores of steal. No answer was wrong.
+Each cell has the failed queries and commits.
+
+| Node | Restart | Shrink | Regrowth | Growth with a rehash | Clear | Peak and rule, MiB |
+|---|---|---|---|---|---|---|
+| Replica | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 45,747 of 46,160 |
+| Primary | **37,777**, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 45,911 of 46,456 |
+
+**The primary's warm restart fails the script.** It failed 19,792 queries in the second of the kill, and 9,022, 4,571 and 4,392
+in the next three. The cause was not examined, and no cold control ran. Both nodes had a full cache again 13 s after the restart.
+
+On the replica and the primary, the shrink took 3.3 and 3.9 s, the regrowth 0.01 s, the growth with a rehash 5.3 and 7.2 s,
+and the clear 7.3 and 7.5 s. The worst query p99 of a second during those commands was 12 and 54 ms.
+
+`warm_restart_stalls_large_cache.toml` has no result from this machine: it ran once, but the script that summarized its report failed.

@@ -74,3 +74,39 @@ Commit 1710cc74 alternated with b0706209 on a quiet AMD EPYC machine, three runs
 | | b0706209 | 425, 137, 34 | 50.8, 42.2, 24.3 | 12, 10, 11 | |
 
 At 250,000 queries/s through the client library, query p99 was 7.7, 7.4 and 7.4 ms, at 15.4 to 15.5 us a query. On b0706209 it was 16.3 (with 0.4 core withheld), 7.5 and 7.4 ms.
+
+## After the fixes of outages
+
+Commit 06f46ae0 alternated with 760d1e31, which ran first, on a quiet 32-vCPU AMD EPYC machine, three runs each. The step that writes memory beforehand timed out before it had written 96 GiB. No run had a violation.
+
+The main job shows no cost. The differences in `client` follow the stolen time. No commit failed.
+
+| Case | Commit | Query p99, ms | Failed queries | Commit p99, ms | Replicas, us a query | Stolen |
+|---|---|---|---|---|---|---|
+| `client` | 760d1e31 | 16.9, 8.4, 17.8 | 0 | 11.7, 9.1, 12.3 | 15.4 in each | 0.4, 0.1, 0.4 |
+| | 06f46ae0 | 10.1, 7.1, 8.5 | 0 | 8.2, 7.9, 8.4 | 15.5, 15.4, 15.4 | 0 |
+| `restart-resp` | 760d1e31 | 580, 506, 483 | 255, 39, 30 | 19.4, 30.2, 22.7 | 712, 722, 715 | 0.1 in each |
+| | 06f46ae0 | 408, 584, 468 | 1, 282, 46 | 32.2, 22.3, 21.0 | 718, 742, 715 | 0 |
+
+`tests/bugs/manual/untagged_overload_collapses_commits.toml` offers 200,000 commits/s through `resp` for 6 s. That is 1.5 times the peak of 130,000 that the scenario states, which was not measured again.
+The worst second has 83% of that peak, and had 18%. It has 73% of the best second of 06f46ae0. No commit failed from 2 s after the overload in either build.
+
+| Commit | Successes in each second, thousands | Failed in the next two seconds | Stolen |
+|---|---|---|---|
+| 760d1e31 | 135, 78, 31, 37, 62, 100 | 6,745 and 725 | 0.02 |
+| | 174, 84, 61, 48, 55, 72 | 12,377 and 653 | 0.04 |
+| | 172, 123, 31, 23, 34, 70 | 13,976 and 2,187 | 0.06 |
+| 06f46ae0 | 126, 108, 130, 127, 119, 126 | 879 and 0 | 0.10 |
+| | 121, 142, 129, 133, 136, 147 | 0 and 0 | 0.03 |
+| | 129, 121, 112, 139, 141, 126 | 827 and 0 | 0.01 |
+
+`bench` marked those six runs invalid, and every `restart-resp` but the first of 760d1e31. Its reasons were not recorded.
+
+`porthold bench overload` failed no commit, and no query from 2 s after the overload:
+
+| Commit | Queries/s answered during the overload | Failed hot queries | Stolen |
+|---|---|---|---|
+| 760d1e31 | 14,079, 13,932, 13,859 | 10,042, 10,432, 9,984 | 0.05, 0.02, 0.03 |
+| 06f46ae0 | 15,110, 15,260, 14,991 | 1,878, 1,718, 1,937 | 0.02, 0.03, 0.02 |
+
+The runs with a 48 GB cache are in [bounded-cache-operations](bounded-cache-operations.md#on-a-quiet-machine).
