@@ -92,4 +92,5 @@ in the next three. The cause was not examined, and no cold control ran. Both nod
 On the replica and the primary, the shrink took 3.3 and 3.9 s, the regrowth 0.01 s, the growth with a rehash 5.3 and 7.2 s,
 and the clear 7.3 and 7.5 s. The worst query p99 of a second during those commands was 12 and 54 ms.
 
-`warm_restart_stalls_large_cache.toml` has no result from this machine: it ran once, but the script that summarized its report failed.
+`warm_restart_stalls_large_cache.toml` failed no query and no commit in one run, limited to 26 cores, with 0.06 cores of steal. The replica answered
+after 189 ms, and the query p99 of the first three seconds was 82, 16 and 6 ms. An earlier run's result was lost to an error in the script that summarized it.
