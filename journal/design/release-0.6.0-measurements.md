@@ -90,6 +90,7 @@ The main job shows no cost. The differences in `client` follow the stolen time. 
 
 `tests/bugs/manual/untagged_overload_collapses_commits.toml` offers 200,000 commits/s through `resp` for 6 s. That is 1.5 times the peak of 130,000 that the scenario states, which was not measured again.
 The worst second has 83% of that peak, and had 18%. It has 73% of the best second of 06f46ae0. No commit failed from 2 s after the overload in either build.
+**That gain is not in the release:** 350bdf9c [undid the fix](../bugs/compute/untagged-overload-collapses.md), which refused ordinary bulk loads and payments.
 
 | Commit | Successes in each second, thousands | Failed in the next two seconds | Stolen |
 |---|---|---|---|
