@@ -264,7 +264,8 @@ async fn read_batch(
     position: Lsn,
 ) -> Result<(Lsn, Lsn, Payload)> {
     let Content::Shard(shard) = content else {
-        let max_bytes = account.choose_part_bytes(MAX_BATCH_BYTES as usize) as u64;
+        let stream_count = shared.subscribers.receiver_count();
+        let max_bytes = account.choose_part_bytes(MAX_BATCH_BYTES as usize, stream_count) as u64;
         let plan = shared.get_storage()?.plan_committed_read(position, max_bytes)?;
         let (start_lsn, end_lsn) = plan.get_interval();
         // Only a single entry exceeds `max_bytes`.
@@ -310,7 +311,8 @@ async fn stream_entry(
     account: &MemoryAccount,
     plan: ReadPlan,
 ) -> Result<Payload> {
-    let part_bytes = account.choose_part_bytes(ENTRY_PART_BYTES);
+    let part_bytes =
+        account.choose_part_bytes(ENTRY_PART_BYTES, shared.subscribers.receiver_count());
     let charge = account.charge(part_bytes)?;
     let (shared, reader) = (shared.clone(), Box::new(EntryReader::new(&plan)));
     let entry_bytes = reader.count_remaining_bytes();

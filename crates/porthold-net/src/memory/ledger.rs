@@ -1,5 +1,6 @@
 //! Counts the bytes of each share and account, and chooses the connections to close.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -34,6 +35,10 @@ impl Share {
         weight.saturating_mul(bytes as u64)
     }
 }
+
+/// A scan of the unauthenticated share evicts one more account for each this many, so that a flood of
+/// connections does not cause a scan for each.
+const ACCOUNTS_PER_VICTIM: usize = 128;
 
 const SHARES: [Share; 4] =
     [Share::Unauthenticated, Share::ReadOnly, Share::ReadWrite, Share::Unlimited];
@@ -239,8 +244,8 @@ impl Ledger {
         }
     }
 
-    /// Returns the largest open account of `share`, once `requester` has `added_bytes` more.
-    fn find_victim(&self, requester: &Account, added_bytes: usize) -> Arc<Account> {
+    /// Returns the largest open accounts in the share of `requester`, once that has `added_bytes` more.
+    fn find_victims(&self, requester: &Account, added_bytes: usize) -> Vec<Arc<Account>> {
         let share = requester.get_share();
         let compute_score = |account: &&Arc<Account>| {
             let added_bytes = if account.id == requester.id { added_bytes } else { 0 };
@@ -248,7 +253,12 @@ impl Ledger {
             share.compute_score(account.get_bytes() + added_bytes, later_count)
         };
         let accounts = self.shares[share as usize].open_accounts.values();
-        accounts.max_by_key(compute_score).expect("the requester is open").clone()
+        let last_index =
+            if share == Share::Unauthenticated { accounts.len() / ACCOUNTS_PER_VICTIM } else { 0 };
+        let mut scores: Vec<_> =
+            accounts.map(|account| (compute_score(&account), account.id, account)).collect();
+        scores.select_nth_unstable_by_key(last_index, |&(score, id, _)| Reverse((score, id)));
+        scores[..=last_index].iter().map(|&(_, _, account)| account.clone()).collect()
     }
 }
 
@@ -341,8 +351,9 @@ impl Account {
             ledger.evict_account(self);
         }
         while !self.is_closed() && ledger.get_usage(self).open_bytes + bytes > limit {
-            let victim = ledger.find_victim(self, bytes);
-            ledger.evict_account(&victim);
+            for victim in ledger.find_victims(self, bytes) {
+                ledger.evict_account(&victim);
+            }
         }
         self.check_open()?;
         *ledger.get_sum(self) += bytes;
@@ -384,12 +395,12 @@ impl Account {
         Ok(turn.expect("the semaphore is never closed"))
     }
 
-    /// Returns what this share has free for each of its connections.
-    pub fn compute_spare_bytes(&self) -> usize {
+    /// Returns what this share has free for each of its connections, or of `max_count` if that is fewer.
+    pub fn compute_spare_bytes(&self, max_count: usize) -> usize {
         let mut ledger = self.budget.ledger.lock();
         let limit = self.budget.limits.get_limit(self.get_share());
         let usage = ledger.get_usage(self);
-        limit.saturating_sub(usage.open_bytes) / usage.open_accounts.len().max(1)
+        limit.saturating_sub(usage.open_bytes) / usage.open_accounts.len().min(max_count).max(1)
     }
 
     /// Returns whether the share stays under half of its limit with `bytes` more.

@@ -138,10 +138,12 @@ impl MemoryAccount {
     }
 
     /// Returns the length, up to `max_bytes`, of the parts in which every connection of the share can
-    /// stream a reply at once.
-    pub fn choose_part_bytes(&self, max_bytes: usize) -> usize {
+    /// stream a reply at once. At most `stream_count` of them have a stream.
+    pub fn choose_part_bytes(&self, max_bytes: usize, stream_count: usize) -> usize {
         let Some(account) = self.get_limited() else { return max_bytes };
-        (account.compute_spare_bytes() / PART_COPY_COUNT).max(MIN_PART_BYTES).min(max_bytes)
+        (account.compute_spare_bytes(stream_count) / PART_COPY_COUNT)
+            .max(MIN_PART_BYTES)
+            .min(max_bytes)
     }
 
     /// Returns a charge of no bytes.

@@ -3,7 +3,6 @@
 The other read-only connections are idle. With --control, there are none.
 """
 # cores: 4
-# trigger: depends on timing
 
 import contextlib
 import resource

@@ -3,7 +3,6 @@
 Three processes each keep their latest 6,000 connections. With --control, each keeps 500, so the share never fills.
 """
 # cores: 6
-# trigger: depends on timing
 
 import collections
 import contextlib
