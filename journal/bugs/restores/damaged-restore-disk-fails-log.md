@@ -10,6 +10,6 @@
 - **Rejected, by reading:** Dropping the observation of every damaged disk beside two running nodes. A disk of the same history may be the only witness of lost commits.
   Dropping it while all three recover, if the other two have a restore of their own. The same files result if theirs is the abandoned one, and the observation is then all that refuses them.
 - **Cost:** The node stays `loading` until its directory is deleted, or the log has passed its observation. Two nodes that already run on disks from before a restore are not stopped by a damaged disk from after it, as they were not by an intact one.
-- **Not covered:** A manifest from before version 5 names no restore, so [its observation can count](old-damaged-disk-fails-log.md).
+- **Not covered:** A manifest from before version 5 names no restore, so [its observation counts](old-damaged-disk-fails-log.md).
 - **Tests:** `damaged_disk_of_another_history_with_higher_lsns_stays_out_of_the_running_log`, `tests/bugs/manual/damaged_restore_disk_fails_log.py` and `tests/bugs/manual/damaged_copy_disk_fails_original.py`.
   For the refusals that remain, `damaged_disk_of_a_restore_keeps_two_disks_from_before_it_loading` and `damaged_disk_of_the_same_restore_stops_a_running_log_that_has_lost_commits`.

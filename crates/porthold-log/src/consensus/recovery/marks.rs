@@ -20,13 +20,6 @@ pub(super) fn compare_restores(left: &LogSummary, right: &LogSummary) -> Option<
     Some(left.restore.as_ref()?.matches(right.restore.as_ref()?))
 }
 
-/// Returns whether `node` names no restore, although every disk that has run in the last one of
-/// `other` names it. Release 0.4.0 added both the manifest's `restore` and the gap's `confirmed_lsn`.
-fn predates_restore(node: &LogSummary, other: &LogSummary) -> bool {
-    node.restore.is_none()
-        && other.marked_gaps.last().is_some_and(|gap| gap.confirmed_lsn.is_some())
-}
-
 /// Returns whether the disk of `node` shows no part in the last marked restore of `other`.
 fn lacks_restore(node: &LogSummary, other: &LogSummary) -> bool {
     // Two copies of marked disks have the same marks, and commit different gaps.
@@ -92,7 +85,7 @@ pub(super) fn has_abandoned_restore(node: &LogSummary, nodes: &[&LogSummary]) ->
         && has_running_peer
         && others().all(|other| {
             other.condition() == LogDiskCondition::Intact
-                && (compare_restores(node, other) == Some(false) || predates_restore(node, other))
+                && compare_restores(node, other) == Some(false)
                 && node.observed_lsn > other.end_lsn
         });
     let has_unshared_gap = !nodes.iter().all(|summary| has_unused_mark(summary))

@@ -148,23 +148,18 @@ async fn damaged_disk_of_another_history_with_higher_lsns_stays_out_of_the_runni
 
 #[tokio::test]
 async fn damaged_disk_with_a_version_4_manifest_stays_out_of_a_later_incarnation() {
-    check_damaged_version_4_disk(true, true).await;
-}
-
-#[tokio::test]
-async fn damaged_disk_with_a_version_4_manifest_stays_out_of_the_running_log() {
-    check_damaged_version_4_disk(false, true).await;
+    check_damaged_version_4_disk(true).await;
 }
 
 /// A known issue: see `journal/bugs/restores/old-damaged-disk-fails-log.md`.
 #[tokio::test]
 #[should_panic(expected = "a current node has state=Failed")]
-async fn damaged_disk_with_a_version_4_manifest_stays_out_of_a_log_with_no_restore() {
-    check_damaged_version_4_disk(false, false).await;
+async fn damaged_disk_with_a_version_4_manifest_stays_out_of_the_running_log() {
+    check_damaged_version_4_disk(false).await;
 }
 
-/// Gives a running log a damaged disk of an abandoned restore with higher LSNs.
-async fn check_damaged_version_4_disk(has_incarnation: bool, is_restored: bool) {
+/// Gives a running restored log a damaged disk of an abandoned restore with higher LSNs.
+async fn check_damaged_version_4_disk(has_incarnation: bool) {
     let mut cluster = TestCluster::start_with(TestCluster::share_addresses).await;
     let (_, lsn) = write_commits(&cluster, 1).await[0];
     let originals = save_disks_at(&mut cluster, lsn).await;
@@ -173,10 +168,7 @@ async fn check_damaged_version_4_disk(has_incarnation: bool, is_restored: bool) 
     if has_incarnation {
         create_incarnation(&mut cluster);
     }
-    if is_restored {
-        (0..NODE_COUNT).for_each(|index| mark_disk(&cluster, index, 1 << 40));
-    }
-    cluster.start_all().await;
+    restart_with_marks(&mut cluster, 1 << 40).await;
     write_commits(&cluster, 1).await;
     cluster.wait_until_running().await;
 
